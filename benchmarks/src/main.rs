@@ -41,8 +41,11 @@ fn main() -> anyhow::Result<()> {
     rustls::crypto::ring::default_provider().install_default().expect("no provider is installed");
     match Command::parse() {
         Command::Run { scenario, seed, hosts, duration, log_directory, system } => {
-            let overrides =
-                Overrides { host_count: hosts, duration: duration.map(|value| value.0) };
+            let overrides = Overrides {
+                host_count: hosts,
+                duration: duration.map(|value| value.0),
+                ..Overrides::default()
+            };
             let workload = Scenario::load(&scenario)?.expand(seed, &overrides)?;
             let temporary_directory = tempfile::tempdir()?;
             let directory = log_directory.as_deref().unwrap_or(temporary_directory.path());

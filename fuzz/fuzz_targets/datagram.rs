@@ -55,7 +55,7 @@ fn create_endpoint(index: usize) -> Endpoint {
         incarnation: Incarnation(1),
         private_key: get_key(index),
         session: "fuzz".into(),
-        uplink_limit_bps: UPLINK_LIMIT_BPS,
+        uplink_limit_bps: Some(UPLINK_LIMIT_BPS),
         seed: [index as u8; 32],
     };
     let peer = Peer {
@@ -139,7 +139,7 @@ fn run_steps(steps: Vec<Step>) {
             Step::Send { from_second, class, length } => {
                 use MessageClass::*;
                 let message = OutboundMessage {
-                    class: [Control, Audio, Video, Advisory][usize::from(class % 4)],
+                    class: [Control, Audio, Video, BestEffort, Advisory][usize::from(class % 5)],
                     origin_time: now,
                     expires_at: now + Duration::from_millis(400),
                     send_by: now,

@@ -55,6 +55,7 @@ fn build_templates(network: &mut Network) -> Vec<DirectorMessage> {
         track: network.get_track_id(),
         incarnation,
         target: None,
+        min_target: None,
         operation: EditOperation::Blank,
         verdict: Verdict::Pending,
     };

@@ -6,17 +6,22 @@
 #[path = "../../crates/host-core/tests/host/network.rs"]
 mod network;
 
-use network::Network;
+use std::sync::Arc;
+
+use network::{Network, get_key};
 use serde::{Deserialize, Serialize};
 use trackmesh_fuzz::{MessageInput, decode_steps, encode_steps, write_seeds};
 use trackmesh_host_core::message::*;
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
 use trackmesh_protocol::ids::{EditId, Incarnation, StreamId};
+use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
 const HOST_COUNT: usize = 3;
+/// Fills the payloads that lack the publisher's key. No other payload has it.
+const FORGED_BYTE: u8 = 0xf0;
 
 #[derive(Serialize, Deserialize)]
 enum Step {
@@ -25,38 +30,70 @@ enum Step {
     Advance { milliseconds: u8 },
 }
 
+/// With a first field of true, the message is made with the publisher's keys. Otherwise it is forged.
 #[derive(Serialize, Deserialize)]
 enum Message {
     /// The stream, incarnation, segment and frame, then the part to send and the payload length.
-    Fragment(StreamId, Incarnation, u32, u64, FrameHeader, u8, u16),
-    Segment(Segment),
+    Fragment(bool, StreamId, Incarnation, u32, u64, FrameHeader, u8, u16),
+    Segment(bool, Segment),
     Signal(StreamId, Signal),
     Observation(Observation),
-    EditPage(EditPage),
+    EditPage(bool, EditPage),
 }
 
-fn encode_message(message: &Message) -> Vec<u8> {
+/// Every such keyring creates the same first segment key.
+fn create_keyring(is_authentic: bool) -> Keyring {
+    Keyring::new(get_key(usize::from(!is_authentic)), "test", &[u8::from(is_authentic); 32])
+}
+
+fn encode_message(route: &Route, message: &Message) -> Vec<u8> {
     match *message {
-        Message::Fragment(stream, incarnation, segment, frame, frame_header, index, length) => {
+        Message::Fragment(
+            is_authentic,
+            stream,
+            incarnation,
+            segment,
+            frame,
+            frame_header,
+            index,
+            length,
+        ) => {
             let (last, excess) = (false, index >= 128);
             let header =
                 FragmentHeader { stream, incarnation, segment, frame, index: 0, last, excess };
-            let fragments = encode_fragments(header, &frame_header, &vec![0; length.into()]);
+            let (encryptor, _) =
+                create_keyring(is_authentic).create_segment_key(route, segment, |_| false);
+            let payload = vec![if is_authentic { 0 } else { FORGED_BYTE }; length.into()];
+            let ciphertext =
+                encryptor.encrypt_payload(frame, &frame_header.encode_metadata(), &payload);
+            let fragments = encode_fragments(header, &frame_header, &ciphertext);
             fragments[usize::from(index) % fragments.len()].1.to_vec()
         }
-        Message::Segment(ref segment) => encode_segment(segment).into(),
+        Message::Segment(is_authentic, ref segment) => {
+            encode_segment(segment, &mut create_keyring(is_authentic)).into()
+        }
         Message::Signal(stream, ref signal) => encode_signal(stream, signal).into(),
         Message::Observation(observation) => encode_observation(observation).into(),
-        Message::EditPage(ref page) => {
-            let empty_page = EditPage { changes: Vec::new(), ..*page };
+        Message::EditPage(is_authentic, ref page) => {
+            let mut empty_page = EditPage { changes: Vec::new(), ..*page };
+            let head = &mut empty_page.head;
+            // The page then passes for a whole log.
+            if head.digest == [0; 32] {
+                let mut digest = LogDigest::default();
+                page.changes.iter().for_each(|(version, _)| digest.record_change(*version));
+                head.digest = digest.compute_hash(&page.changes.iter().copied().collect());
+            }
+            let fields = head.encode_signed_fields(page.track, page.incarnation);
+            head.signature =
+                create_keyring(is_authentic).sign_message(SignedContent::EditLogHead, &fields);
             let mut messages = encode_edit_pages(empty_page, page.changes.iter().copied());
             messages.next().unwrap_or_default().into()
         }
     }
 }
 
-/// Starts the stream, and returns a valid message of each kind for it.
-fn start_stream(network: &mut Network) -> Vec<Message> {
+/// Starts the stream, and returns its route and a valid message of each kind for it.
+fn start_stream(network: &mut Network) -> (Arc<Route>, Vec<Message>) {
     let route = network.build_route(0, &[(1, 0, None), (2, 1, Some(0))]);
     let update = SessionUpdate::RoutesChanged { routes: vec![route.clone()], removed: Vec::new() };
     network.send_update(0, update);
@@ -88,19 +125,28 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         target_timestamp_us: base_timestamp,
         operation: EditOperation::Blank,
     };
+    let mut keyring = create_keyring(true);
+    for (host, peer) in network.list_peers() {
+        keyring.insert_joined_host(host, peer.public_key);
+    }
     let segment = Segment {
-        route,
+        keys: Some(keyring.create_segment_key(&route, 1, |_| true).1),
+        route: route.clone(),
         incarnation,
         number: 1,
         first_frame: 2,
         base_timestamp,
         edit_version: 1,
         is_idle: false,
+        is_handover: false,
+        monitor_hosts: Vec::new(),
+        input_delay_ms: 0,
+        publisher_delays_ms: Vec::new(),
     };
     let page = EditPage {
         track: stream.track,
         incarnation,
-        head: LogHead { version: 1, edit_count: 1, ..LogHead::default() },
+        head: LogHead { version: 1, ..LogHead::default() },
         base_version: 0,
         changes: vec![(1, EditChange::Insert(edit))],
     };
@@ -108,24 +154,31 @@ fn start_stream(network: &mut Network) -> Vec<Message> {
         timestamp_offset_us: 0,
         sequence_offset: 0,
         sequence_step: 1,
-        frame_type: FrameType::AlignedKeyframe,
+        frame_type: FrameType::Keyframe,
         edit_version: 1,
     };
-    let media =
-        [Message::Fragment(stream, incarnation, 0, 2, header, 0, 100), Message::Segment(segment)];
+    let media = [true, false].into_iter().flat_map(|is_authentic| {
+        [
+            Message::Segment(is_authentic, segment.clone()),
+            Message::Fragment(is_authentic, stream, incarnation, 1, 2, header, 0, 100),
+            Message::EditPage(is_authentic, page.clone()),
+        ]
+    });
     let signals = signals.into_iter().chain(requests).map(|signal| Message::Signal(stream, signal));
     let observation = Message::Observation(Observation::Timestamp(Some(base_timestamp)));
-    media.into_iter().chain(signals).chain([observation, Message::EditPage(page)]).collect()
+    (route, media.chain(signals).chain([observation]).collect())
 }
 
 fn run_steps(steps: Vec<Step>) {
     let mut network = Network::new(HOST_COUNT);
-    let templates = start_stream(&mut network);
+    let (route, templates) = start_stream(&mut network);
     network.verifies_timestamps = false;
     for step in steps {
         match step {
             Step::Message { receiver, from_successor, age_ms, message } => {
-                let Some(body) = message.encode_message(&templates, encode_message) else {
+                let Some(body) =
+                    message.encode_message(&templates, |it| encode_message(&route, it))
+                else {
                     continue;
                 };
                 let receiver = usize::from(receiver) % HOST_COUNT;
@@ -145,6 +198,11 @@ fn run_steps(steps: Vec<Step>) {
     }
     network.advance_time(100);
     for host in &network.hosts {
+        let is_forged = |payload: &[u8]| payload.contains(&FORGED_BYTE);
+        assert!(
+            !host.frames.iter().any(|it| is_forged(&it.payload)),
+            "a forged frame was delivered"
+        );
         let frames = host.frames.iter().map(|frame| &frame.metadata);
         let camera_frames = frames.filter(|metadata| &*metadata.track == "h0/camera");
         let positions = camera_frames.map(|metadata| (metadata.incarnation, metadata.sequence));
@@ -156,13 +214,20 @@ fn run_steps(steps: Vec<Step>) {
 }
 
 fn build_seeds() -> Vec<Vec<u8>> {
-    let templates = start_stream(&mut Network::new(HOST_COUNT));
+    let (route, templates) = start_stream(&mut Network::new(HOST_COUNT));
     let mut seeds = Vec::new();
     for (receiver, from_successor) in [(0, false), (1, false), (1, true), (2, false)] {
-        for message in MessageInput::list_valid_inputs(&templates, encode_message) {
+        for message in MessageInput::list_valid_inputs(&templates, |it| encode_message(&route, it))
+        {
             let step = Step::Message { receiver, from_successor, age_ms: 0, message };
             seeds.push(encode_steps(&[step, Step::Publish]));
         }
+        // The segment, a forged frame, and then the true one with its edits from the same peer.
+        let steps = [0, 4, 1, 2].map(|index| {
+            let message = MessageInput::Template { index, replacements: Vec::new() };
+            Step::Message { receiver, from_successor, age_ms: 0, message }
+        });
+        seeds.push(encode_steps(&steps));
     }
     seeds
 }

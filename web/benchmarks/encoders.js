@@ -61,13 +61,13 @@ async function measureInput(session, name, messages, sendMessage) {
 
 async function measureMpegTsInputs(session) {
   const messages = encodeFrames();
-  const [udpUrl, tcpUrl, pipePath] = await session.enableIngestListeners();
+  const [udpUrl, tcpUrl, pipePath] = await session.enableIngestListeners("video=camera");
   await sleep(2000);
   const udpSocket = dgram.createSocket("udp4").unref();
   udpSocket.connect(new URL(udpUrl).port, "127.0.0.1");
   const tcpSocket = net.connect(new URL(tcpUrl).port, "127.0.0.1").setNoDelay();
   const pipe = openSync(pipePath, "w");
-  const request = http.request(buildApiUrl(session.publisher, "/v1/ingest"), { method: "POST" });
+  const request = http.request(session.buildIngestUrl("video=camera"), { method: "POST" });
   await measureInput(session, "MPEG-TS in, UDP", messages, (message) => {
     for (let offset = 0; offset < message.length; offset += DATAGRAM_BYTES) {
       udpSocket.send(message.subarray(offset, offset + DATAGRAM_BYTES));

@@ -25,6 +25,7 @@ export interface Slot {
 export interface Layout {
   slots: Slot[];
   background: string | null;
+  canvas_size?: { width: number; height: number };
 }
 
 export type TrackKind = "video" | "audio";
@@ -52,5 +53,7 @@ export interface FrameMetadata {
   edits: AppliedEdit[];
   rendition: number;
   gap: boolean;
+  /** Audio with only background noise, after which the publisher may omit frames. */
+  silent?: boolean;
   delay_us: number;
 }

@@ -5,8 +5,8 @@ const RETRY_INTERVAL_MS = 100;
 const REQUEST_TIMEOUT_MS = 1000;
 /** An outage shorter than this, such as a restart of the host, puts no message on air. */
 const OUTAGE_REPORT_DELAY_MS = 2000;
-/** The host sends its clock 4 times a second, so it hangs if it sends nothing for this long. */
-const SILENCE_TIMEOUT_MS = 1000;
+/** The host sends its clock every 250 ms, so this much silence means a hang of at least 1 s. */
+const SILENCE_TIMEOUT_MS = 1300;
 /** Covers the 5 s by which Chromium may delay a handshake. */
 const HANDSHAKE_TIMEOUT_MS = 12_000;
 const SILENCE_TIMER_INTERVAL_MS = 100;

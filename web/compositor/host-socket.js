@@ -34,13 +34,26 @@ export class HostSocket {
     });
   }
 
+  get isOpen() {
+    return this.#socket?.readyState === WebSocket.OPEN;
+  }
+
+  /**
+   * Drops `bytes` while disconnected.
+   *
+   * @param {Uint8Array<ArrayBuffer>} bytes
+   */
+  sendBytes(bytes) {
+    if (this.isOpen) this.#socket?.send(bytes);
+  }
+
   /**
    * Drops `message` while disconnected.
    *
    * @param {object} message
    */
   sendMessage(message) {
-    if (this.#socket?.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(message));
+    if (this.isOpen) this.#socket?.send(JSON.stringify(message));
   }
 
   close() {

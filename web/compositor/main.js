@@ -1,5 +1,6 @@
-/** @import { Composition, HostMessage, TrackStatus } from "./messages.js" */
+/** @import { HostMessage, TrackStatus } from "./messages.js" */
 import { createElement } from "../common/dom.js";
+import { MonitorMix } from "./audio/monitor-mix.js";
 import { AudioOutput } from "./audio/output.js";
 import { watchHost } from "./host-connection.js";
 import { parseOptions, takeToken } from "./options.js";
@@ -23,33 +24,35 @@ function showError(error) {
 
 async function startCompositor() {
   const token = takeToken();
-  const { slot, playsVideo, playsAudio, delayMs, showsStatus } = parseOptions(location.search);
+  const options = parseOptions(location.search);
+  const { playsVideo, playsAudio, delayMs, showsStatus } = options;
   if (!isSecureContext) {
     throw new Error(
       `browsers disable WebCodecs at origin=${location.origin}; use 127.0.0.1 or HTTPS`,
     );
   }
 
-  /** @type {Composition | null} Null while the page is not connected to the host. */
-  let composition = null;
-  /** @type {import("./selection.js").Selection | undefined} */
+  /** @type {import("./selection.js").Selection | undefined} Absent without the host. */
   let selection;
   let hasFoundSlot = false;
   const panel = showsStatus ? new StatusPanel(delayMs, listNotices) : null;
   const clock = new PlayoutClock();
   const playback = {
     clock,
-    getAddress: (/** @type {string} */ track) => {
-      const path = selection?.isOwnTrack(track) ? "/v1/published-frames" : "/v1/frames";
-      return { track, token, path: `${path}?${new URLSearchParams({ track, edits: "merged" })}` };
-    },
-    onStatus: (/** @type {TrackStatus} */ status) => panel?.recordStatus(status),
+    token,
+    delayMs,
+    onStatuses: (/** @type {TrackStatus[]} */ statuses) => panel?.recordStatuses(statuses),
   };
   const stage = playsVideo ? new Stage(playback) : null;
-  const audio = playsAudio ? new AudioOutput(playback) : null;
+  const isMonitor = playsAudio && options.isMonitor;
+  const monitor = isMonitor
+    ? new MonitorMix(token, (voices) => panel?.recordVoices(voices), playback.onStatuses)
+    : null;
+  const audio =
+    playsAudio && !isMonitor ? new AudioOutput(playback, () => stage?.isPending ?? false) : null;
   if (stage) errorElement.before(stage.element);
   if (panel) errorElement.before(panel.element);
-  await audio?.startMixer();
+  await (audio ?? monitor)?.start();
   await watchHost(token, {
     onMessage: handleMessage,
     onEdits: ({ track, edits }) => stage?.setEdits(track, edits),
@@ -61,12 +64,14 @@ async function startCompositor() {
   function handleMessage(message) {
     if (message.type === "clock") {
       clock.addSample(message.timestamp_us - delayMs * 1000);
-      stage?.sendClock();
+      stage?.sendClock(message.still_pictures ?? []);
       audio?.sendClock();
-      for (const picture of message.still_pictures ?? []) stage?.confirmPicture(picture);
     } else {
-      composition = message;
-      const { slotError } = playComposition(message);
+      selection = selectMedia(message, options);
+      stage?.applySelection(selection);
+      audio?.applySelection(selection);
+      monitor?.applyComposition(message);
+      const { slotError } = selection;
       // The crew may remove a slot during the show, which is not a mistake in the URL.
       hasFoundSlot ||= slotError === null;
       showError(hasFoundSlot ? null : slotError);
@@ -75,25 +80,19 @@ async function startCompositor() {
 
   /** Without the host, the page cannot know what the crew has since hidden or removed. */
   function stopPlayback() {
-    if (composition) playComposition({ ...composition, subscriptions: [], own_video_tracks: [] });
-    composition = null;
-    stage?.discardEdits();
-  }
-
-  /** @param {Composition} playedComposition */
-  function playComposition(playedComposition) {
-    selection = selectMedia(playedComposition, slot);
-    stage?.applySelection(selection);
-    audio?.setTracks(selection.audioTracks, selection.standbyAudioTracks);
-    return selection;
+    selection = undefined;
+    stage?.clearSelection();
+    audio?.applySelection(undefined);
+    monitor?.applyComposition(undefined);
   }
 
   function listNotices() {
-    if (composition === null) return ["Not connected to the host"];
+    if (!selection) return ["Not connected to the host"];
+    const isBlocked = (audio ?? monitor)?.context.state === "suspended";
     return [
-      `Playing ${delayMs} ms after capture`,
-      ...(audio?.isBlocked ? ["The browser blocks audio until you click the page"] : []),
-      ...(selection?.warnings ?? []),
+      ...(stage || audio ? [`Playing ${delayMs} ms after capture`] : []),
+      ...(isBlocked ? ["The browser blocks audio until you click the page"] : []),
+      ...selection.warnings,
     ];
   }
 }

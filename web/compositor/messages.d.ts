@@ -13,7 +13,11 @@ export interface Composition {
   host: string;
   layout: Layout;
   subscriptions: { track: string; kind: TrackKind; standby: boolean }[];
+  monitor_subscriptions: Composition["subscriptions"];
   own_video_tracks: string[];
+  own_audio_tracks: string[];
+  off_air_tracks: string[];
+  unsubscribed_tracks: string[];
   scene_slots: string[];
   absent_hosts: string[];
 }
@@ -48,9 +52,11 @@ export interface SocketAddress {
   token: string;
 }
 
-/** The WebSocket that carries the frames of one track. */
-export interface TrackAddress extends SocketAddress {
-  track: string;
+/** The WebSockets that a worker reads, and the tracks that it plays from them. */
+export interface Reception {
+  token: string;
+  paths: string[];
+  tracks: string[];
 }
 
 /** How one slot shows a track. `width` and `height` are the slot's size in device pixels. */
@@ -67,6 +73,8 @@ export interface Picture {
   viewId: number;
   dueUs: number;
   bitmap: ImageBitmap | null;
+  /** The part of the source that `bitmap` shows. */
+  region: Region | null;
 }
 
 export interface TrackStatus {
@@ -77,25 +85,33 @@ export interface TrackStatus {
 }
 
 export interface SourceSettings {
+  track: string;
   views: View[];
+  /** Those in force now, on the session clock. */
+  edits: AppliedEdit[];
   /** Whether to decode the track even without a view. */
   isStandby: boolean;
   isPublisherAbsent: boolean;
+  /** Lowers the rate at which frames are rendered. All are still decoded. */
+  minFrameIntervalUs?: number;
 }
 
 export type VideoRequest =
-  | ({ type: "open" } & TrackAddress)
-  | { type: "clock"; playoutUs: number }
-  | ({ type: "settings" } & SourceSettings)
-  | { type: "edits"; edits: AppliedEdit[] }
-  | { type: "still_picture"; picture: StillPicture }
-  | { type: "acknowledge_pictures" };
+  | { type: "open"; delayMs: number }
+  | { type: "clock"; playoutUs: number; stillPictures: StillPicture[] }
+  | { type: "settings"; token: string; paths: string[]; sources: SourceSettings[] }
+  | { type: "acknowledge_pictures"; pictureCount: number };
 
 export type VideoReply =
-  { type: "pictures"; pictures: Picture[] } | { type: "status"; status: TrackStatus };
+  { type: "pictures"; pictures: Picture[] } | { type: "statuses"; statuses: TrackStatus[] };
 
 export type AudioRequest =
-  { type: "open"; mixerPort: MessagePort } | { type: "tracks"; addresses: TrackAddress[] };
+  { type: "open"; mixerPort: MessagePort } | { type: "reception"; reception: Reception };
+
+export type AudioReply =
+  | { type: "start"; track: string; timestampUs: number }
+  | { type: "end"; track: string }
+  | { type: "statuses"; statuses: TrackStatus[] };
 
 /** One decoded audio frame, with its edits applied. */
 export interface AudioChunk {
@@ -114,9 +130,33 @@ export type MixerRequest =
   | { type: "chunk"; track: string; chunk: AudioChunk }
   | { type: "remove"; track: string };
 
+export type MonitorRequest =
+  | { type: "open"; decoderPort: MessagePort }
+  | { type: "mix"; gains: Map<string, number> }
+  | { type: "chunk"; track: string; chunk: AudioChunk; wasHeld: boolean }
+  | { type: "held" | "late" | "silence"; track: string; timestampUs: number };
+
+/** The monitor's mixer needs the held frames of `track` up to `timestampUs`. */
+export interface ReleaseRequest {
+  track: string;
+  timestampUs: number;
+}
+
+/** One voice of the monitor mix. */
+export interface VoiceStatus {
+  track: string;
+  /** The greatest sample since the previous status, before the local gain: 0 to 1. */
+  peak: number;
+  /** The audio that waits to be played. */
+  bufferMs: number;
+  /** The lost and late audio so far. */
+  concealedMs: number;
+}
+
 /** What the video and audio outputs of a page share. */
 export interface Playback {
   clock: import("./playout-clock.js").PlayoutClock;
-  getAddress(track: string): TrackAddress;
-  onStatus(status: TrackStatus): void;
+  token: string;
+  delayMs: number;
+  onStatuses(statuses: TrackStatus[]): void;
 }

@@ -1,7 +1,7 @@
 /** Leaves 50 ms of the 400 ms deadline for the display. */
 const DEFAULT_DELAY_MS = 350;
 const MAX_DELAY_MS = 2000;
-const PARAMETER_NAMES = ["token", "slot", "media", "delay_ms", "status"];
+const PARAMETER_NAMES = ["token", "slot", "media", "bus", "delay_ms", "status"];
 
 /**
  * Returns the token, and moves it from the page's URL to its history entry, where a reload still
@@ -11,8 +11,11 @@ const PARAMETER_NAMES = ["token", "slot", "media", "delay_ms", "status"];
  */
 export function takeToken() {
   const url = new URL(location.href);
-  const token = url.searchParams.get("token")?.trim() ?? history.state?.token;
+  const fragment = new URLSearchParams(url.hash.slice(1));
+  const token =
+    (url.searchParams.get("token") ?? fragment.get("token"))?.trim() ?? history.state?.token;
   url.searchParams.delete("token");
+  url.hash = "";
   history.replaceState({ token }, "", url);
   if (!token) {
     throw new Error(
@@ -38,13 +41,14 @@ export function parseOptions(query) {
   }
   const slot = parameters.get("slot")?.trim() ?? null;
   if (slot === "") throw new Error('slot="" must name a slot; omit it for the whole layout');
-  const media =
-    parseChoice(parameters, "media", ["all", "video", "audio"]) ??
-    (slot === null ? "all" : "video");
+  const isMonitor = parseChoice(parameters, "bus", ["program", "monitor"]) === "monitor";
+  const defaultMedia = slot !== null ? "video" : isMonitor ? "audio" : "all";
+  const media = parseChoice(parameters, "media", ["all", "video", "audio"]) ?? defaultMedia;
   return {
-    slot,
+    slotName: slot,
     playsVideo: media !== "audio",
     playsAudio: media !== "video",
+    isMonitor,
     delayMs: parseDelay(parameters.get("delay_ms")),
     showsStatus: parseChoice(parameters, "status", ["true", "false"]) === "true",
   };

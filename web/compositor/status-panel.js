@@ -1,4 +1,4 @@
-/** @import { TrackStatus } from "./messages.js" */
+/** @import { TrackStatus, VoiceStatus } from "./messages.js" */
 import { createElement } from "../common/dom.js";
 import { STATUS_INTERVAL_MS } from "./track-reader.js";
 
@@ -7,6 +7,8 @@ export class StatusPanel {
   element = createElement("aside", { className: "status" });
   /** @type {Map<string, TrackStatus & { expiresAtMs: number }>} */
   #tracks = new Map();
+  /** @type {VoiceStatus[]} */
+  #voices = [];
   #delayMs;
 
   /**
@@ -18,12 +20,15 @@ export class StatusPanel {
     setInterval(() => this.#renderPanel(listNotices()), STATUS_INTERVAL_MS);
   }
 
-  /** @param {TrackStatus} status */
-  recordStatus(status) {
-    this.#tracks.set(status.track, {
-      ...status,
-      expiresAtMs: performance.now() + 2 * STATUS_INTERVAL_MS,
-    });
+  /** @param {TrackStatus[]} statuses */
+  recordStatuses(statuses) {
+    const expiresAtMs = performance.now() + 2 * STATUS_INTERVAL_MS;
+    for (const status of statuses) this.#tracks.set(status.track, { ...status, expiresAtMs });
+  }
+
+  /** @param {VoiceStatus[]} voices */
+  recordVoices(voices) {
+    this.#voices = voices;
   }
 
   /** @param {string[]} notices */
@@ -53,8 +58,11 @@ export class StatusPanel {
   }
 
   /** @param {TrackStatus} status */
-  #describeState({ error, framesPerSecond, maxDelayMs }) {
+  #describeState({ track, error, framesPerSecond, maxDelayMs }) {
     if (framesPerSecond === 0) return "no frames arrive";
+    const voice = this.#voices.find((other) => other.track === track);
+    if (voice && error === null)
+      return `${voice.bufferMs.toFixed(0)} ms buffered, ${voice.concealedMs.toFixed(0)} ms concealed`;
     return error ?? (maxDelayMs > this.#delayMs ? "frames arrive after delay_ms" : "ok");
   }
 }

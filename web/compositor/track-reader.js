@@ -1,63 +1,39 @@
-/** @import { EncodedFrame, TrackAddress, TrackStatus } from "./messages.js" */
-import { decodeFrameMessage } from "./frame-message.js";
-import { HostSocket } from "./host-socket.js";
+/** @import { HostSocket } from "./host-socket.js" */
+/** @import { EncodedFrame, TrackStatus } from "./messages.js" */
 
 export const STATUS_INTERVAL_MS = 1000;
-/** If the host itself has stopped, the page closes its readers within this time. */
-const RECONNECT_DELAY_MS = 500;
 
-/** Receives the frames of one track, and reports their rate and delay. */
+/** Measures the rate and delay of one track's frames, and requests its keyframes. */
 export class TrackReader {
   /** @type {string | null} The reason why the track cannot be decoded. */
   error = null;
   #track;
+  /** @type {HostSocket | undefined} Carried the latest frame. */
   #socket;
-  #statusTimer;
-  #reconnectTimer = 0;
   #frameCount = 0;
   #maxDelayUs = 0;
 
+  /** @param {string} track */
+  constructor(track) {
+    this.#track = track;
+  }
+
   /**
-   * @param {TrackAddress} address
-   * @param {(frame: EncodedFrame) => void} onFrame
-   * @param {(status: TrackStatus) => void} onStatus
+   * @param {EncodedFrame} frame
+   * @param {HostSocket} socket
    */
-  constructor(address, onFrame, onStatus) {
-    this.#track = address.track;
-    this.#socket = this.#openSocket(address, onFrame);
-    this.#statusTimer = setInterval(() => onStatus(this.#takeStatus()), STATUS_INTERVAL_MS);
+  recordFrame(frame, socket) {
+    this.#socket = socket;
+    this.#frameCount += 1;
+    this.#maxDelayUs = Math.max(this.#maxDelayUs, frame.delay_us);
   }
 
   requestKeyframe() {
-    this.#socket.sendMessage({ type: "keyframe_request", track: this.#track });
+    this.#socket?.sendMessage({ type: "keyframe_request", track: this.#track });
   }
 
-  close() {
-    clearInterval(this.#statusTimer);
-    clearTimeout(this.#reconnectTimer);
-    this.#socket.close();
-  }
-
-  /**
-   * @param {TrackAddress} address
-   * @param {(frame: EncodedFrame) => void} onFrame
-   * @returns {HostSocket}
-   */
-  #openSocket(address, onFrame) {
-    const handleMessage = (/** @type {string | ArrayBuffer} */ message) => {
-      if (typeof message === "string") throw new Error(`track="${this.#track}": ${message}`);
-      const frame = decodeFrameMessage(message);
-      this.#frameCount += 1;
-      this.#maxDelayUs = Math.max(this.#maxDelayUs, frame.delay_us);
-      onFrame(frame);
-    };
-    return new HostSocket(address, handleMessage, () => {
-      const reconnect = () => (this.#socket = this.#openSocket(address, onFrame));
-      this.#reconnectTimer = setTimeout(reconnect, RECONNECT_DELAY_MS);
-    });
-  }
-
-  #takeStatus() {
+  /** @returns {TrackStatus} */
+  takeStatus() {
     const status = {
       track: this.#track,
       framesPerSecond: (this.#frameCount * 1000) / STATUS_INTERVAL_MS,

@@ -5,6 +5,9 @@
 /** @type {DegradationState[]} In order of decreasing severity. */
 export const DEGRADATION_STATES = ["shed", "downgraded", "unprotected", "staged", "inactive"];
 
+/** A `clear` may wait this long for its track's input delay, so a sooner end cannot be advanced. */
+const CLEAR_DELAY_US = 5_000_000;
+
 /** @param {string} track */
 export function getPublisher(track) {
   return track.slice(0, track.indexOf("/"));
@@ -18,6 +21,15 @@ export function getLocalName(track) {
 /** @param {Manifest} manifest */
 export function listPerformers(manifest) {
   return manifest.hosts.filter(({ role }) => role === "performer").map(({ host }) => host);
+}
+
+/**
+ * Omits the crew's monitors, on which no broadcast depends.
+ *
+ * @param {Status} status
+ */
+export function listShowHosts({ hosts }) {
+  return hosts.filter(({ role }) => role !== "monitor");
 }
 
 /**
@@ -70,18 +82,29 @@ export function findClear(edits, editId) {
 }
 
 /**
- * Returns the edits that are in force or scheduled, and that no `clear` ends.
+ * Returns the edits that are in force or scheduled, and that no `clear` ends by `timestampUs`.
  *
  * @param {Edit[]} edits
+ * @param {number} timestampUs
  */
-export function listEditsInForce(edits) {
+export function listActiveEdits(edits, timestampUs) {
   const effective = edits.filter(isEffective);
-  const ended = new Set(
-    effective.flatMap(({ id, operation }) =>
-      operation.type === "clear" ? [id, operation.edit_id] : [],
+  const endedIds = new Set(
+    effective.flatMap(({ operation, target_timestamp_us: targetUs }) =>
+      operation.type === "clear" && (targetUs ?? 0) <= timestampUs ? operation.edit_id : [],
     ),
   );
-  return effective.filter(({ id }) => !ended.has(id));
+  return effective.filter(({ id, operation }) => operation.type !== "clear" && !endedIds.has(id));
+}
+
+/**
+ * Returns the edits that a `clear` at `timestampUs` would end sooner.
+ *
+ * @param {Edit[]} edits
+ * @param {number} timestampUs
+ */
+export function listClearableEdits(edits, timestampUs) {
+  return listActiveEdits(edits, timestampUs + CLEAR_DELAY_US);
 }
 
 /**
@@ -91,7 +114,9 @@ export function listEditsInForce(edits) {
  * @param {number} timestampUs
  */
 export function listAppliedEdits(edits, timestampUs) {
-  return listEditsInForce(edits.filter((edit) => (edit.target_timestamp_us ?? 0) <= timestampUs));
+  return listActiveEdits(edits, timestampUs).filter(
+    (edit) => (edit.target_timestamp_us ?? 0) <= timestampUs,
+  );
 }
 
 /**

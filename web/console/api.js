@@ -1,7 +1,7 @@
 // Requests to the director group.
 
 import { getReplica, searchReplica, setGroupOrigins } from "./replicas.js";
-import { sleep } from "./sleep.js";
+import { sleep } from "../common/sleep.js";
 
 const TOKEN_KEY = "trackmesh-token";
 /** Includes all retries. A director waits up to 3 s for a leader and 4 s for an edit's verdict. */

@@ -2,7 +2,7 @@
 
 import { createElement } from "../common/dom.js";
 import { showNotice } from "./notice.js";
-import { sleep } from "./sleep.js";
+import { sleep } from "../common/sleep.js";
 
 /** @import { Session } from "./session.js" */
 

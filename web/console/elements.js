@@ -50,6 +50,19 @@ export function setOptions(select, values) {
 }
 
 /**
+ * Removes the differences of width, letter case, and katakana from hiragana.
+ *
+ * @param {string} text
+ */
+function foldSearchText(text) {
+  const offset = "ア".charCodeAt(0) - "あ".charCodeAt(0);
+  return text
+    .normalize("NFKC")
+    .toLowerCase()
+    .replace(/[ァ-ヶ]/g, (kana) => String.fromCharCode(kana.charCodeAt(0) - offset));
+}
+
+/**
  * Creates a search field for names.
  *
  * @param {string} text
@@ -57,10 +70,10 @@ export function setOptions(select, values) {
  */
 export function createFilter(text, handleInput) {
   const input = createElement("input", { type: "search", oninput: handleInput });
-  const fold = (/** @type {string} */ name) => name.normalize("NFKC").toLowerCase();
   return {
     element: createField(text, input),
-    matches: (/** @type {string} */ name) => fold(name).includes(fold(input.value.trim())),
+    matches: (/** @type {string} */ name) =>
+      foldSearchText(name).includes(foldSearchText(input.value.trim())),
   };
 }
 

@@ -6,20 +6,20 @@ export function formatMbps(bitsPerSecond) {
 }
 
 /** @param {number} timestampUs A session timestamp, shown as the local time of day. */
-export function formatTime(timestampUs) {
+export function formatTime(timestampUs, hasMilliseconds = true) {
   return new Date(timestampUs / 1000).toLocaleTimeString([], {
     hourCycle: "h23",
     hour: "2-digit",
     minute: "2-digit",
     second: "2-digit",
-    fractionalSecondDigits: 3,
+    fractionalSecondDigits: hasMilliseconds ? 3 : undefined,
   });
 }
 
 /** @param {number} timestampUs */
-export function formatDateTime(timestampUs) {
+export function formatDateTime(timestampUs, hasMilliseconds = true) {
   const date = new Date(timestampUs / 1000).toLocaleDateString([], { dateStyle: "medium" });
-  return `${date} ${formatTime(timestampUs)}`;
+  return `${date} ${formatTime(timestampUs, hasMilliseconds)}`;
 }
 
 /** @type {Record<string, string>} */
@@ -44,6 +44,14 @@ export function describeCause(cause) {
 export function describePacketLoss({ sender, receiver, loss_permille: lossPermille }) {
   const path = `${sender ? ` from ${sender}` : ""}${receiver ? ` to ${receiver}` : ""}`;
   return `${Math.round(lossPermille / 10)}% of the packets${path} are lost`;
+}
+
+/**
+ * @param {import("./types.js").HostStatus} host In the state `needs_upgrade`.
+ * @param {import("./types.js").Status} status
+ */
+export function describeReleases({ release }, { director_release: directorRelease }) {
+  return `Needs upgrade: the host runs ${release}, and the directors run ${directorRelease}`;
 }
 
 /** @param {string} identifier In snake case. */

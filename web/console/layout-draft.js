@@ -2,7 +2,7 @@
 
 import { findSubscription, getPublisher } from "./analysis.js";
 import { formatList } from "./format.js";
-import { findSlot, isEqual, mergeLayouts } from "./layout-merge.js";
+import { createSlotName, findSlot, isEqual, mergeLayouts, SOURCE_FIELDS } from "./layout-merge.js";
 import { findRegionError } from "./views/region-fields.js";
 
 /** @import { Layout } from "../common/protocol.js" */
@@ -15,9 +15,10 @@ export class LayoutDraft {
   layout = { slots: [], background: null };
   /** @type {string[]} The changed values that someone else has changed too. */
   conflicts = [];
+  selectedName = "";
   /** The saved layout from which `layout` started. */
   #base = structuredClone(this.layout);
-  /** @type {Set<{layout: Layout}>} What `layout` was at each click whose save has not ended. */
+  /** @type {Set<{layout: Layout, sourceChange?: SourceChange}>} What `layout` was at each click whose save has not ended. */
   #pendingSaves = new Set();
   #session;
   #host;
@@ -57,9 +58,29 @@ export class LayoutDraft {
   mergeSavedLayout() {
     const saved = this.findSavedLayout();
     if (!saved || this.#pendingSaves.size > 0) return;
+    this.#renameNewSlots(this.layout, saved);
     const { layout, conflicts } = mergeLayouts(this.#base, this.layout, saved);
     this.conflicts = conflicts;
     if (conflicts.length === 0) [this.#base, this.layout] = [saved, layout];
+  }
+
+  /**
+   * Renames each new slot of `draft` whose name someone else has given to another new slot.
+   *
+   * @param {Layout} draft
+   * @param {Layout} saved
+   */
+  #renameNewSlots(draft, saved) {
+    const layouts = [this, ...this.#pendingSaves].map(({ layout }) => layout);
+    for (const slot of draft.slots) {
+      const { name } = slot;
+      if (findSlot(this.#base, name) || isEqual(findSlot(saved, name) ?? slot, slot)) continue;
+      const newName = createSlotName(this.#base, saved, ...layouts);
+      for (const layout of layouts) Object.assign(findSlot(layout, name) ?? {}, { name: newName });
+      for (const { sourceChange } of this.#pendingSaves)
+        if (sourceChange?.slotName === name) sourceChange.slotName = newName;
+      if (this.selectedName === name) this.selectedName = newName;
+    }
   }
 
   /**
@@ -70,7 +91,7 @@ export class LayoutDraft {
   async saveChanges(sourceChange) {
     const error = this.findError();
     if (error) throw new Error(`Not saved: ${error}`);
-    const pendingSave = { layout: structuredClone(this.layout) };
+    const pendingSave = { layout: structuredClone(this.layout), sourceChange };
     this.#pendingSaves.add(pendingSave);
     try {
       await this.#session.enqueueWrite(() => this.#saveSnapshot(pendingSave.layout, sourceChange));
@@ -104,9 +125,10 @@ export class LayoutDraft {
    * @returns {SourceChange}
    */
   createSourceChange(slotName, track) {
-    const hasChanged = this.#session.watchValue(
-      (manifest) => findSlot(this.findSavedLayout(manifest), slotName)?.source,
-    );
+    const hasChanged = this.#session.watchValue((manifest) => {
+      const slot = findSlot(this.findSavedLayout(manifest), slotName);
+      return slot && [slot.source, ...SOURCE_FIELDS.map((field) => slot[field])];
+    });
     return { slotName, track, hasChanged };
   }
 
@@ -119,13 +141,14 @@ export class LayoutDraft {
     const host = this.#host;
     const saved = this.findSavedLayout(manifest);
     if (!saved) throw new Error(`Not saved: ${host} is no longer in the session`);
+    this.#renameNewSlots(snapshot, saved);
     const { layout, conflicts } = mergeLayouts(this.#base, snapshot, saved);
     const operations = [];
     if (sourceChange) {
       const { slotName, track, hasChanged } = sourceChange;
       const slot = findSlot(layout, slotName);
       if (!slot) throw new Error(`Not saved: the slot "${slotName}" was removed`);
-      if (slot.source !== track && hasChanged(manifest))
+      if (slot.source !== track && findSlot(this.#base, slotName) && hasChanged(manifest))
         conflicts.push(`the source of "${slotName}"`);
       slot.source = track;
       if (getPublisher(track) !== host && !findSubscription(manifest, host, track))

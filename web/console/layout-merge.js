@@ -4,7 +4,7 @@
 
 const SLOT_FIELDS = /** @type {const} */ (["source", "region", "crop", "chroma_key", "label"]);
 /** These are chosen for one source. */
-const SOURCE_FIELDS = /** @type {const} */ (["crop", "chroma_key", "label"]);
+export const SOURCE_FIELDS = /** @type {const} */ (["crop", "chroma_key", "label"]);
 const ORDER_NAME = "the order of the slots";
 
 /** @type {(first: unknown, second: unknown) => boolean} */
@@ -12,6 +12,13 @@ export const isEqual = (first, second) => JSON.stringify(first) === JSON.stringi
 
 /** @type {(layout: Layout | undefined, name: string) => Slot | undefined} */
 export const findSlot = (layout, name) => layout?.slots.find((slot) => slot.name === name);
+
+/** @param {Layout[]} layouts */
+export function createSlotName(...layouts) {
+  let number = 1;
+  while (layouts.some((layout) => findSlot(layout, `slot-${number}`))) number++;
+  return `slot-${number}`;
+}
 
 /**
  * Returns `saved` with the changes from `base` to `draft`, and the names of the values that both
@@ -70,9 +77,15 @@ export function mergeLayouts(base, draft, saved) {
         other[field],
       ),
     ]);
-    const isChanged = (/** @type {keyof Slot} */ field) =>
-      !isEqual(own[field], old[field]) && !isEqual(own[field], other[field]);
-    if (own.source === old.source && other.source !== old.source && SOURCE_FIELDS.some(isChanged))
+    /** @type {(described: Slot, replaced: Slot) => boolean} */
+    const describesOldSource = (described, replaced) =>
+      described.source === old.source &&
+      replaced.source !== old.source &&
+      SOURCE_FIELDS.some(
+        (field) =>
+          !isEqual(described[field], old[field]) && !isEqual(described[field], replaced[field]),
+      );
+    if (describesOldSource(own, other) || describesOldSource(other, own))
       conflicts.push(`the source of "${name}"`);
     return /** @type {Slot} */ ({ ...other, ...Object.fromEntries(fields) });
   });

@@ -1,29 +1,40 @@
 // Navigation: sign-in, the session list and a session's tabs. The URL fragment holds the position.
 
 import { createElement } from "../common/dom.js";
-import { ApiError, getToken, listSessions, setToken } from "./api.js";
+import { ApiError, getToken, setToken } from "./api.js";
 import { createButton, createForm } from "./buttons.js";
-import { createField, createTable } from "./elements.js";
+import { createField } from "./elements.js";
 import { trackDisplacements } from "./pointer-guard.js";
+import { runSessionList } from "./session-list.js";
 import { Session } from "./session.js";
 import { showSummary } from "./summary.js";
+import { createCastView } from "./views/cast.js";
 import { createEditsView } from "./views/edits.js";
 import { createHistoryView } from "./views/history.js";
 import { createHostsView } from "./views/hosts.js";
+import { createIncidentsView } from "./views/incidents.js";
 import { createLayoutView } from "./views/layout.js";
 import { createMatrixView } from "./views/matrix.js";
+import { createMultiview } from "./views/multiview.js";
+import { createRecordingsView } from "./views/recordings.js";
 import { createShowView } from "./views/show.js";
+import { createTalkView } from "./views/talk.js";
 import { createTreesView } from "./views/trees.js";
 
 /** @import { View } from "./types.js" */
 
 const VIEWS = new Map([
   ["Show", createShowView],
+  ["Multiview", createMultiview],
+  ["Talk", createTalkView],
   ["Subscriptions", createMatrixView],
   ["Layouts", createLayoutView],
   ["Edits", createEditsView],
+  ["Cast", createCastView],
   ["Hosts", createHostsView],
   ["Trees", createTreesView],
+  ["Record", createRecordingsView],
+  ["Incidents", createIncidentsView],
   ["History", createHistoryView],
 ]);
 
@@ -60,7 +71,7 @@ function showLocation() {
   const sessionName = parameters.get("session");
   if (!getToken()) showSignIn();
   else if (sessionName) showSession(sessionName, parameters.get("view") ?? "Show");
-  else showSessionList().catch((error) => showConnectionError(error, "Reload the page."));
+  else showSessionList();
 }
 
 function showSignIn() {
@@ -87,27 +98,11 @@ function signOut() {
   showLocation();
 }
 
-async function showSessionList() {
-  const container = main.appendChild(createElement("div", {}, createElement("h2", {}, "Sessions")));
-  const { sessions } = await listSessions();
-  const rows = sessions.map((session) => [
-    createElement(
-      "a",
-      { href: `#${new URLSearchParams({ session: session.name })}` },
-      session.name,
-    ),
-    session.host_count,
-    session.track_count,
-    session.subscription_count,
-    session.manifest_version,
-  ]);
-  container.append(
-    createTable(
-      ["Session", "Hosts", "Tracks", "Subscriptions", "Version"],
-      rows,
-      "No session exists. Create one with `trackmesh session create`.",
-    ),
-  );
+function showSessionList() {
+  runSessionList(main, navigation.signal, (error) => {
+    if (error) showConnectionError(error, "Retrying.");
+    else connectionError.hidden = true;
+  });
 }
 
 /**

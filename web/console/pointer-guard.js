@@ -1,6 +1,6 @@
 // A click applies to the button at which the user aimed, although updates move and replace buttons.
 
-import { sleep } from "./sleep.js";
+import { sleep } from "../common/sleep.js";
 
 /** A user chooses where to click at most this long before the click, unless the pointer rests. */
 const AIM_TIME_MS = 1000;

@@ -1,6 +1,6 @@
 // Chooses the director replica that the console calls.
 
-import { sleep } from "./sleep.js";
+import { sleep } from "../common/sleep.js";
 
 const PROBE_TIMEOUT_MS = 2000;
 /** The current replica stays if it is ready at most this long after another one. */

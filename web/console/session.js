@@ -1,10 +1,10 @@
 // The live state of one session, and the writes to it.
 
 import { ApiError, callApi, listSessions } from "./api.js";
-import { describeVerdict } from "./format.js";
+import { describeVerdict, formatList } from "./format.js";
 import { showNotice } from "./notice.js";
 import { waitForRelease } from "./pointer-guard.js";
-import { sleep } from "./sleep.js";
+import { sleep } from "../common/sleep.js";
 import { hasImminentEdit } from "./tally.js";
 
 /** @import { Change, Edit, HistoryEntry, Manifest, Operation, Preview, SessionState, Status } from "./types.js" */
@@ -30,7 +30,14 @@ export class Session {
   state = /** @type {SessionState} */ ({});
   /** Whether the token may only read. */
   isReadOnly = true;
+  /** @type {string | undefined} The host that serves this page, if it receives the sources. */
+  monitorHost;
+  /** @type {Map<string, import("./layout-draft.js").LayoutDraft>} By host. */
+  layoutDrafts = new Map();
   #path;
+  #tokenName = "";
+  /** @type {Set<number>} The edits that this tab has submitted. Producers may share a token. */
+  #ownEditIds = new Set();
   #handleState = () => {};
   /** @type {Manifest | undefined} The manifest that the user has had time to see. */
   #seenManifest;
@@ -48,6 +55,7 @@ export class Session {
 
   /** @param {string} name */
   constructor(name) {
+    this.name = name;
     this.#path = `/v1/sessions/${encodeURIComponent(name)}`;
   }
 
@@ -75,7 +83,11 @@ export class Session {
         reportError(new Error("the director does not answer"));
       }, STALE_TIMEOUT_MS);
       try {
-        if (!hasRole) this.isReadOnly = (await listSessions()).role === "viewer";
+        if (!hasRole) {
+          const { role, token_name: tokenName, monitor } = await listSessions();
+          this.monitorHost = monitor?.session === this.name ? monitor.host : undefined;
+          [this.isReadOnly, this.#tokenName] = [role === "viewer", tokenName];
+        }
         hasRole = true;
         const summary = await callApi(this.#path);
         const isDue = performance.now() - refreshedAt >= MEASUREMENT_INTERVAL_MS;
@@ -97,7 +109,10 @@ export class Session {
     const refresh = this.#lastRefresh.then(async () => {
       const state = await this.#fetchState();
       await waitForRelease();
-      if (state.status.created_at_us !== this.state.status?.created_at_us) this.#ownVersions = [];
+      if (state.status.created_at_us !== this.state.status?.created_at_us) {
+        this.#ownVersions = [];
+        this.#ownEditIds.clear();
+      }
       this.state = state;
       this.#handleState();
     });
@@ -254,6 +269,17 @@ export class Session {
     showNotice(`Saved as version ${version}`, "good");
   }
 
+  /**
+   * Revokes the earlier invitation of `host`.
+   *
+   * @param {string} host
+   * @returns {Promise<string>}
+   */
+  async createInvitation(host) {
+    await this.#checkIdentity(this.#writeCreatedAtUs);
+    return (await callApi(`${this.#path}/invitations`, { host })).invitation;
+  }
+
   /** The next click must start from the result of the write. `run` reports a read that fails. */
   #refreshAfterWrite() {
     return this.#refreshState().catch(() => {});
@@ -276,11 +302,41 @@ export class Session {
     if (operation.type === "clear") await this.#checkIdentity(this.state.status.created_at_us);
     /** @type {Edit} */
     const edit = await callApi(`${this.#path}/edits`, { track, operation, offset_us: offsetUs });
+    this.#ownEditIds.add(edit.id);
     showNotice(
       `${operation.type} on ${track}: ${describeVerdict(edit)}`,
       edit.verdict === "accepted" ? "good" : "bad",
     );
     await this.#refreshAfterWrite();
+    return edit;
+  }
+
+  /** @param {Edit} edit */
+  isOwnEdit({ id }) {
+    return this.#ownEditIds.has(id);
+  }
+
+  /**
+   * Clears `edits`, after a question if any of them may be another producer's. Several edits of
+   * one token suggest that producers share it.
+   *
+   * @param {Edit[]} edits Of one track.
+   */
+  async clearEdits(edits) {
+    const others = edits
+      .filter(
+        (edit) => edit.author !== this.#tokenName || (edits.length > 1 && !this.isOwnEdit(edit)),
+      )
+      .map(({ id, operation, author }) => `${operation.type} ${id} by ${author}`);
+    const question = `This ends what was not submitted in this tab: ${formatList(others, 10)}, on ${edits[0].track}. Continue?`;
+    if (others.length > 0 && !confirm(question)) return;
+    await Promise.all(
+      edits.map(({ track, id }) => this.submitEdit(track, { type: "clear", edit_id: id })),
+    );
+  }
+
+  listHostsWithDrafts() {
+    return [...this.layoutDrafts].flatMap(([host, draft]) => (draft.isModified() ? host : []));
   }
 }
 

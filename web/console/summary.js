@@ -1,10 +1,11 @@
 // The badges in the page header, which every tab shows.
 
-import { DEGRADATION_STATES } from "./analysis.js";
+import { DEGRADATION_STATES, listShowHosts } from "./analysis.js";
 import { getToken } from "./api.js";
 import { createButton } from "./buttons.js";
 import { createBadge, renderChildren } from "./elements.js";
 import { getReplica } from "./replicas.js";
+import { describeBreak } from "./talkback.js";
 import { getTallies } from "./tally.js";
 
 const summary = /** @type {HTMLElement} */ (document.querySelector("#summary"));
@@ -21,18 +22,21 @@ export function showSummary(session) {
 
 /** @param {import("./session.js").Session} session */
 function listBadges({ state, isReadOnly }) {
-  const { status } = state;
-  const upCount = status.hosts.filter((host) => host.state === "up").length;
+  const { manifest, status } = state;
+  const hosts = listShowHosts(status);
+  const upCount = hosts.filter((host) => host.state === "up").length;
   const missingCount = [...getTallies(state).values()].filter(
     ({ missingAt }) => missingAt.size > 0,
   ).length;
   const badges = [
+    status.restore_unconfirmed && ["restore not confirmed", "alarm"],
+    describeBreak(manifest) !== "" && ["break", "alarm"],
     missingCount > 0 && [`${missingCount} source${missingCount > 1 ? "s" : ""} missing`, "alarm"],
     status.packet_losses.length > 0 && ["packet loss", "warning"],
     ...DEGRADATION_STATES.map(
       (name) => status[name].length > 0 && [`${status[name].length} ${name}`, name],
     ),
-    [`${upCount}/${status.hosts.length} hosts up`, upCount === status.hosts.length ? "up" : "down"],
+    [`${upCount}/${hosts.length} hosts up`, upCount === hosts.length ? "up" : "down"],
     [`version ${status.manifest_version}`, ""],
     isReadOnly && ["read-only", ""],
   ];

@@ -1,9 +1,15 @@
 // Where each source is really on air, and why it is missing where a broadcast uses it.
 
-import { findClear, getPublisher, isRemoval, listAppliedEdits } from "./analysis.js";
+import {
+  findClear,
+  getPublisher,
+  isRemoval,
+  listAppliedEdits,
+  listClearableEdits,
+} from "./analysis.js";
 import { describeCause } from "./format.js";
 
-/** @import { Encoder, HostStatus, SessionState } from "./types.js" */
+/** @import { Edit, Encoder, HostStatus, SessionState } from "./types.js" */
 
 /**
  * @typedef {object} Tally
@@ -12,9 +18,10 @@ import { describeCause } from "./format.js";
  *   verdict on the `clear` of its `blank` or `mute`.
  * @property {string[]} exposedAt The hosts at which none of `removals` certainly applies.
  * @property {Map<string, string[]>} missingAt The hosts, by cause.
- * @property {{id: number, endUs?: ?number}[]} removals The `blank` and `mute` edits that apply or
+ * @property {{edit: Edit, hasStarted: boolean, isClearable: boolean, endUs?: ?number}[]} removals The `blank` and `mute` edits that apply or
  *   are imminent.
  * @property {boolean} isRemoved One of `removals` applies already.
+ * @property {boolean} isOffAir Only headphones play the track.
  * @property {boolean} isRestorePending
  * @property {string | undefined} sourceFault Why the publisher sends no rendition.
  */
@@ -23,11 +30,12 @@ import { describeCause } from "./format.js";
 const NEXT_FRAME_MARGIN_US = 1_000_000;
 
 /** @type {Record<string, string>} */
-const HOST_FAULTS = {
+export const HOST_FAULTS = {
   not_joined: "has not joined",
   down: "is down",
   left: "has left",
   revoked: "is uninvited",
+  needs_upgrade: "needs an upgrade",
 };
 
 /** @type {WeakMap<SessionState, Map<string, Tally>>} */
@@ -61,6 +69,7 @@ function computeTallies({ manifest, status, plan, edits }) {
   const hosts = new Map(status.hosts.map((entry) => [entry.host, entry]));
   const horizonUs = status.timestamp_us + NEXT_FRAME_MARGIN_US;
   const appliedEdits = listAppliedEdits(edits, horizonUs);
+  const clearableEdits = new Set(listClearableEdits(edits, status.timestamp_us));
   // The publisher applies a `clear` before the director has its verdict.
   const possiblyEndedIds = edits.flatMap(({ verdict, operation, target_timestamp_us: targetUs }) =>
     verdict === "pending" && operation.type === "clear" && (targetUs ?? 0) <= horizonUs
@@ -76,7 +85,8 @@ function computeTallies({ manifest, status, plan, edits }) {
   /** @type {(track: string, kind: string) => Tally} */
   const computeTally = (track, kind) => {
     const publisher = hosts.get(getPublisher(track));
-    const subscribers = subscriptions.get(track) ?? [];
+    const entries = subscriptions.get(track) ?? [];
+    const subscribers = entries.filter(({ bus }) => bus !== "monitor");
     const uncleared = appliedEdits.filter((edit) => edit.track === track && isRemoval(edit));
     const removals = uncleared.filter(({ id }) => !possiblyEndedIds.includes(id));
     const started = removals.filter(
@@ -90,19 +100,24 @@ function computeTallies({ manifest, status, plan, edits }) {
       exposedAt: (started[0]?.unconfirmed_hosts ?? []).filter((host) =>
         started.every((edit) => edit.unconfirmed_hosts?.includes(host)),
       ),
-      removals: removals.map(({ id }) => ({
-        id,
-        endUs: findClear(edits, id)?.target_timestamp_us,
+      removals: removals.map((edit) => ({
+        edit,
+        hasStarted: started.includes(edit),
+        isClearable: clearableEdits.has(edit),
+        endUs: findClear(edits, edit.id)?.target_timestamp_us,
       })),
+      isOffAir: kind === "audio" && Boolean(manifest.hosts_in_break?.includes(getPublisher(track))),
       isRemoved: started.length > 0,
       isRestorePending: started.length === 0 && removals.length < uncleared.length,
       sourceFault: findSourceFault(publisher, track),
     };
-    if (tally.isRemoved) return tally;
+    if (tally.isRemoved || tally.isOffAir) return tally;
     const isConfirmed = publisher?.measurement && !tally.isRestorePending;
+    // A host's page mixes its own audio, but no broadcast lacks a track that has no encoder.
+    const ownMix = publisher && !tally.sourceFault ? [publisher] : [];
     const users =
       kind === "audio"
-        ? subscribers.filter(({ standby }) => !standby)
+        ? [...ownMix, ...subscribers.filter(({ standby }) => !standby)]
         : manifest.hosts.filter(({ layout }) =>
             layout.slots.some(({ source }) => source === track),
           );

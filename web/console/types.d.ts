@@ -8,29 +8,69 @@ export interface SessionSummary {
   host_count: number;
   track_count: number;
   subscription_count: number;
+  health: {
+    level: "critical" | "warning" | "ok" | "idle";
+    problems: string[];
+    hosts_up: number;
+    affected_host_count: number;
+    last_incident_at_us: number | null;
+  };
+}
+export interface Incident {
+  kind: string;
+  started_at_us: number;
+  ended_at_us: number | null;
+  hosts: { host: string; tracks: string[]; occurrence_count: number; longest_us: number }[];
+  description: string;
+}
+export interface Recording {
+  host: string;
+  take_number: number | null;
+  state: "stopped" | "waiting" | "recording" | "failed" | "stopping";
+  directory: string | null;
+  error: string | null;
+}
+export interface IncidentList {
+  incidents: Incident[];
+  omitted_count: number;
+  evicted_through_us: number | null;
 }
 export interface SessionList {
   sessions: SessionSummary[];
   role: "viewer" | "crew" | "administrator";
+  token_name: string;
   console_origins: string[];
+  /** Present if `trackmesh monitor` serves the page: its host receives the sources of `session`. */
+  monitor?: { session: string; host: string };
 }
 export interface Subscription {
   host: string;
   track: string;
   priority: number;
   standby: boolean;
+  quality?: "slot" | "source";
+  bus?: "program" | "monitor";
 }
 export interface Scene {
   hosts: Record<string, { subscriptions: Omit<Subscription, "host">[]; layout: Layout }>;
 }
 
+export type HostRole = "performer" | "relay" | "monitor";
 export interface Manifest {
   version: number;
-  hosts: { host: string; role: "performer" | "relay"; private: boolean; layout: Layout }[];
-  tracks: { track: string; kind: TrackKind; bitrate_bps: number }[];
+  hosts: { host: string; role: HostRole; private: boolean; layout: Layout }[];
+  tracks: {
+    track: string;
+    kind: TrackKind;
+    bitrate_bps: number;
+    renditions: unknown[];
+    max_input_delay_ms: number;
+  }[];
   subscriptions: Subscription[];
   scenes: Record<string, Scene>;
   current_scene: string | null;
+  hosts_in_break?: string[];
+  session_in_break?: boolean;
 }
 
 export type DegradationState = "shed" | "downgraded" | "unprotected" | "staged" | "inactive";
@@ -58,7 +98,9 @@ export interface Encoder {
 
 export interface HostStatus {
   host: string;
+  role: HostRole;
   state: string;
+  release?: string;
   planned_bps: number;
   reserve_bps: number;
   measurement: {
@@ -74,8 +116,11 @@ export interface HostStatus {
 }
 
 export interface Status extends Degradations {
+  session: string;
   timestamp_us: number;
   created_at_us: number;
+  director_release: string;
+  restore_unconfirmed: boolean;
   manifest_version: number;
   plan_version: number;
   hosts: HostStatus[];
@@ -102,6 +147,7 @@ export interface Plan extends Degradations {
 export interface Preview {
   fits: boolean;
   plan: Plan;
+  absent_hosts?: string[];
   assumed_uplinks?: { host: string; uplink_bps: number; source: string }[];
 }
 

@@ -111,6 +111,7 @@ fn encode_delivery(peer: &Peer, mut frame: Frame) -> anyhow::Result<Bytes> {
         edits: Default::default(),
         rendition: 0,
         gap: false,
+        silent: false,
         delay_us: 0,
     };
     Ok(encode_frame_message(&metadata, &frame.message))

@@ -7,7 +7,7 @@ use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib_with_limit;
 use serde::{Deserialize, Serialize};
 
-use crate::event::{Event, HostIndex, Payload, Record, TrackIndex};
+use crate::event::{Event, HostIndex, Payload, Picture, Record, TrackIndex};
 
 const COMPRESSION_LEVEL: u8 = 6;
 const MAX_DECOMPRESSED_BYTES: usize = u32::MAX as usize;
@@ -84,7 +84,9 @@ fn replace_fields(record: &mut Record, mut row: Row) -> Row {
         }
         Event::FrameDelivered(frame) => {
             swap_field!(&mut frame.timestamp_us, timestamp);
-            if let Payload::Valid { frame } = &mut frame.payload {
+            if let Payload::Valid { frame } | Payload::Picture(Picture { frame, .. }) =
+                &mut frame.payload
+            {
                 swap_field!(frame, frame_number);
             }
             swap_field!(&mut frame.payload_bytes, payload_size);

@@ -19,6 +19,8 @@ pub struct Criteria {
     /// Limits `exclude_shed` to video, and to plans whose other subscriptions take at least this
     /// share of the uplinks.
     pub min_demand_ratio_after_shedding: Option<f64>,
+    /// Whether video may freeze for over 2 s while it is reported as shed. Its frames are missed.
+    pub allow_shed_video: bool,
     /// A delivery this long after the 400 ms deadline is a late replay, which breaks P2. The
     /// default allows for a harness on a loaded machine.
     pub late_delivery_tolerance_ms: u32,
@@ -37,6 +39,7 @@ impl Default for Criteria {
             subscription_grace_ms: 1000,
             exclude_shed: false,
             min_demand_ratio_after_shedding: None,
+            allow_shed_video: false,
             late_delivery_tolerance_ms: 100,
             clock_offset_error_ms: 0,
             recovery: None,

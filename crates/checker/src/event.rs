@@ -116,7 +116,7 @@ pub enum Event {
         replica: u32,
         term: u64,
     },
-    /// From the simulator: a host's measurement reached the leader.
+    /// A host's measurement reached the simulated leader, or a process without a limit gave its status.
     HostReported {
         host: HostIndex,
         uplink_estimate_bps: u64,
@@ -166,7 +166,7 @@ pub enum Event {
         subscription: Subscription,
         size: Option<PictureSize>,
     },
-    /// At any time: the picture size of the delivered frames with this `rendition`.
+    /// At any time: the picture size of the [`Payload::Valid`] frames with this `rendition`.
     RenditionDeclared {
         track: TrackIndex,
         rendition: u8,
@@ -180,11 +180,6 @@ pub enum Event {
         bytes: u64,
         /// What the same flow delivered in the same conditions without the show.
         reference_bytes: u64,
-    },
-    /// A process of `host` has found its own uplink limit, which replaces the declared one in P6.
-    UplinkLimitMeasured {
-        host: HostIndex,
-        limit_bps: u64,
     },
     /// With an `indeterminate` verdict: the hosts that it names as exposed.
     ExposedHostsListed {
@@ -225,8 +220,11 @@ pub struct HostDeclaration {
     pub relay_node: bool,
     /// False for a host that runs only the control protocol; it expects no frame.
     pub carries_media: bool,
-    /// For a host that measures its own limit: the uplink that its broadcast leaves.
+    /// For a host that measures its uplink: what its broadcast leaves.
     pub uplink_limit_bps: u64,
+    /// Whether the host runs without a limit, so that P6 does not apply.
+    #[serde(default)]
+    pub measures_uplink: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -287,6 +285,30 @@ pub enum Payload {
     /// No bytes, as after `blank` or `mute`. The timestamp identifies the frame.
     Empty,
     Corrupt,
+    /// As `Valid`, for a payload that states how it was encoded.
+    Picture(Picture),
+}
+
+impl Payload {
+    pub(crate) fn get_picture(self) -> Option<Picture> {
+        match self {
+            Self::Picture(picture) => Some(picture),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Picture {
+    pub frame: u32,
+    /// The picture is predicted from the one that its encoder made this many frames earlier. It is
+    /// 0 in a keyframe.
+    pub reference_distance: u16,
+    pub size: PictureSize,
+    /// Whether the publisher's media stage encoded it, rather than the source's encoder.
+    pub is_transcoded: bool,
+    /// The masks and crops that the media stage applied.
+    pub hidden_region_count: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -419,6 +441,8 @@ pub enum FaultScope {
     ControlLink(HostIndex),
     /// A second process of the host has started, and the first still runs.
     Replacement(HostIndex),
+    /// The host's uplink is slower than usual. Excludes no frame.
+    UplinkDip(HostIndex),
 }
 
 impl FaultScope {
@@ -430,7 +454,7 @@ impl FaultScope {
             | Self::ControlLink(host)
             | Self::Replacement(host) => vec![host],
             Self::Link(host, peer) => vec![host, peer],
-            Self::Director | Self::Network => vec![],
+            Self::Director | Self::Network | Self::UplinkDip(_) => vec![],
         }
     }
 }

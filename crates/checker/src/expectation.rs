@@ -9,9 +9,10 @@ use crate::interval::{DEADLINE_US, INFINITY_US, Interval, MILLISECOND_US, RECOVE
 use crate::propagation::{Propagation, find_connection_faults};
 use crate::run::Run;
 use crate::shedding::find_needless_shedding;
+use crate::slots::SlotHistory;
 
 /// Shedding may take effect this long before a client sees it reported.
-const SHED_REPORT_US: i64 = SECOND_US;
+pub const SHED_REPORT_US: i64 = SECOND_US;
 /// A withdrawal of a route that the directors sent before a save reaches its publisher within this time.
 const ROUTE_TRANSIT_US: i64 = 200 * MILLISECOND_US;
 /// The reply to a change that was stored before a director fault arrives within this time of it.
@@ -67,6 +68,7 @@ impl Lifetime {
 pub fn compute_expectations(
     run: &Run,
     changes: &ChangeHistory,
+    slots: &SlotHistory,
     propagation: &Propagation,
     criteria: &Criteria,
 ) -> Vec<Expectation> {
@@ -84,7 +86,7 @@ pub fn compute_expectations(
     let fault_period = recovery.map(|recovery| recovery.compute_fault_period(run));
     let all_lifetimes = changes.compute_lifetimes(UnresolvedEffects::All);
     let mut all_needless_periods = (criteria.min_demand_ratio_after_shedding)
-        .map(|ratio| find_needless_shedding(run, &all_lifetimes, ratio))
+        .map(|ratio| find_needless_shedding(run, slots, &all_lifetimes, ratio))
         .unwrap_or_default();
     let mut expectations = Vec::new();
     for (&subscription, lifetimes) in &all_lifetimes {

@@ -7,6 +7,7 @@ mod clock_correction;
 mod compaction;
 mod completeness;
 mod criteria;
+mod decoding;
 mod edits;
 mod event;
 mod expectation;
@@ -23,12 +24,14 @@ mod report;
 mod restore;
 mod run;
 mod shedding;
+mod slots;
 mod text_report;
 
 pub use criteria::{Criteria, CriteriaError, Recovery, Threshold};
 pub use event::*;
 pub use recording::{FORMAT_VERSION, Recording, RecordingError, RecordingWriter, compact_files};
 pub use report::*;
+pub use slots::compute_slot_demand_bps;
 
 use changes::ChangeHistory;
 use edits::EditHistory;
@@ -36,12 +39,14 @@ use findings::Findings;
 use outcome::SubscriptionOutcome;
 use propagation::Propagation;
 use run::Run;
+use slots::SlotHistory;
 
 /// Everything that the promise checks and the metrics derive from a recording.
 struct Analysis<'a> {
     run: &'a Run<'a>,
     criteria: &'a Criteria,
     changes: &'a ChangeHistory<'a>,
+    slots: &'a SlotHistory,
     edits: &'a EditHistory<'a>,
     outcomes: &'a [SubscriptionOutcome],
     propagation: Propagation<'a>,
@@ -68,13 +73,16 @@ fn analyze_recording<T>(
     let mut findings = Findings::default();
     let run = &Run::new(recording, &mut findings);
     let changes = &ChangeHistory::new(run, &mut findings);
+    let slots = &SlotHistory::new(run, changes);
     let edits = &EditHistory::new(run, &mut findings);
     let propagation = Propagation::new(run, changes, criteria);
-    let outcomes: Vec<_> = expectation::compute_expectations(run, changes, &propagation, criteria)
-        .into_iter()
-        .map(|expectation| SubscriptionOutcome::new(run, expectation))
-        .collect();
-    let analysis = Analysis { run, criteria, changes, edits, outcomes: &outcomes, propagation };
+    let outcomes: Vec<_> =
+        expectation::compute_expectations(run, changes, slots, &propagation, criteria)
+            .into_iter()
+            .map(|expectation| SubscriptionOutcome::new(run, expectation))
+            .collect();
+    let analysis =
+        Analysis { run, criteria, changes, slots, edits, outcomes: &outcomes, propagation };
 
     completeness::check_completeness(&analysis, &mut findings);
     let mut metrics = metrics::compute_metrics(&analysis);

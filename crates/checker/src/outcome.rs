@@ -1,6 +1,6 @@
 //! What became of the expected frames of one subscription.
 
-use crate::event::MediaKind;
+use crate::event::{MediaKind, Payload};
 use crate::expectation::Expectation;
 use crate::interval::{DEADLINE_US, INFINITY_US, Interval, MILLISECOND_US};
 use crate::run::{Delivery, Run, Track};
@@ -12,6 +12,7 @@ pub struct SubscriptionOutcome {
     pub expectation: Expectation,
     pub kind: MediaKind,
     pub frames: Vec<FrameOutcome>,
+    /// A decodable freeze without a missed frame is an empty period at its start.
     pub freezes: Vec<FreezePeriod>,
     pub max_delivery_gap_us: i64,
 }
@@ -31,6 +32,7 @@ pub struct FrameOutcome {
 pub struct FreezePeriod {
     pub interval: Interval,
     pub frame_count: u64,
+    pub has_keyframe: bool,
     /// The duration of the decodable freeze that contains this one.
     pub decodable_duration_us: i64,
 }
@@ -66,13 +68,18 @@ impl SubscriptionOutcome {
                 track.find_capture_index(window.start_us)..track.find_capture_index(window.end_us)
             {
                 let frame = compute_frame_outcome(track, index, &first_deliveries);
-                decodable =
-                    !frame.is_missed() && (decodable || frame.keyframe || kind == MediaKind::Audio);
+                let delivery = frame.delivery_index.map(|index| &deliveries[index]);
+                decodable = !frame.is_missed()
+                    && match delivery.map(|delivery| (delivery.frame.payload, delivery)) {
+                        Some((Payload::Picture(_), delivery)) => delivery.is_decodable,
+                        // An opaque payload has no reference, so only a missed frame stops it.
+                        _ => decodable || frame.keyframe || kind == MediaKind::Audio,
+                    };
                 if frame.is_missed() {
-                    add_frozen_frame(&mut freezes, frame.capture);
+                    add_frozen_frame(&mut freezes, &frame);
                 }
                 if !decodable {
-                    add_frozen_frame(&mut decodable_freezes, frame.capture);
+                    add_frozen_frame(&mut decodable_freezes, &frame);
                 }
                 frames.push(frame);
             }
@@ -83,6 +90,18 @@ impl SubscriptionOutcome {
             let index = decodable_freezes
                 .partition_point(|decodable| decodable.interval.end_us < freeze.interval.end_us);
             freeze.decodable_duration_us = decodable_freezes[index].interval.duration_us();
+        }
+        for FreezePeriod { interval, .. } in decodable_freezes {
+            let index =
+                freezes.partition_point(|freeze| freeze.interval.start_us < interval.start_us);
+            if freezes.get(index).is_none_or(|freeze| freeze.interval.start_us >= interval.end_us) {
+                let freeze = FreezePeriod {
+                    interval: Interval::new(interval.start_us, interval.start_us),
+                    decodable_duration_us: interval.duration_us(),
+                    ..FreezePeriod::default()
+                };
+                freezes.insert(index, freeze);
+            }
         }
         Self { expectation, kind, frames, freezes, max_delivery_gap_us }
     }
@@ -99,21 +118,24 @@ fn compute_frame_outcome(
     FrameOutcome {
         capture: Interval::new(capture.time_us, next_us.min(scheduled_next_us)),
         delay_us: delivery.map_or(INFINITY_US, |delivery| delivery.time_us - capture.time_us),
-        keyframe: capture.frame.keyframe,
+        keyframe: delivery.map_or(capture.frame.keyframe, |delivery| delivery.frame.keyframe),
         delivered_bytes: delivery.map_or(0, |delivery| delivery.frame.payload_bytes),
         delivery_index,
     }
 }
 
-fn add_frozen_frame(freezes: &mut Vec<FreezePeriod>, capture: Interval) {
+fn add_frozen_frame(freezes: &mut Vec<FreezePeriod>, frame: &FrameOutcome) {
+    let FrameOutcome { capture, keyframe, .. } = *frame;
     match freezes.last_mut() {
         Some(last) if capture.start_us - last.interval.end_us < FREEZE_MERGE_US => {
             last.interval.end_us = capture.end_us;
             last.frame_count += 1;
+            last.has_keyframe |= keyframe;
         }
         _ => freezes.push(FreezePeriod {
             interval: capture,
             frame_count: 1,
+            has_keyframe: keyframe,
             decodable_duration_us: 0,
         }),
     }

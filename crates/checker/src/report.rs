@@ -100,6 +100,9 @@ pub struct Metrics {
     pub delay_p9999_ms: PerClass<Option<f64>>,
     pub delay_max_ms: PerClass<Option<f64>>,
     pub max_freeze_ms: f64,
+    /// `keyframe` is the longest video freeze in which a keyframe was missed.
+    #[serde(default)]
+    pub max_class_freeze_ms: PerClass<f64>,
     pub max_decodable_freeze_ms: f64,
     pub max_delivery_gap_ms: f64,
     /// The longest freeze of a subscription whose path did not include a failed host.
@@ -113,6 +116,8 @@ pub struct Metrics {
     /// What the victim of the first host fault relayed for other publishers.
     pub victim_relayed_tracks: Option<u64>,
     pub victim_dependent_subscriptions: Option<u64>,
+    /// From a host fault to the first observed plan without the victim, and with no more unprotected
+    /// or shed subscriptions than before.
     pub protection_restore_ms: Option<f64>,
 
     pub subscribe_latency_p50_ms: Option<f64>,
@@ -139,9 +144,11 @@ pub struct Metrics {
     pub expected_video_share: Option<f64>,
     /// Of the worst slot size: the share of the expected frames that are on time and suit their slot.
     pub full_quality_share: Option<f64>,
+    /// Like the next two, counts those that were reported so at any time in the measurement.
     pub shed_subscriptions: u64,
     pub shed_audio_subscriptions: u64,
     pub downgraded_subscriptions: u64,
+    /// The longest time that a subscription was without frames before it was reported as shed.
     pub shed_report_latency_ms: f64,
 
     pub accepted_edits: u64,
@@ -165,7 +172,9 @@ pub struct Metrics {
     pub mean_measured_limit_mbps: Option<f64>,
     /// The least that a host's own broadcast delivered in 2 s, over what it delivers without the show.
     pub broadcast_rate_share: Option<f64>,
-    /// The same without the first 2 s of each broadcast.
+    /// The same without the 2 s after the host's uplink dips.
+    pub broadcast_rate_share_without_dips: Option<f64>,
+    /// The same, also without the first 2 s of each broadcast.
     pub steady_broadcast_rate_share: Option<f64>,
     pub repair_duplicates: Option<u64>,
     pub non_repair_duplicates: Option<u64>,

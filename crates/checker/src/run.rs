@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use crate::decoding::mark_decodable_frames;
 use crate::event::*;
 use crate::fault_scopes::derive_scopes;
 use crate::findings::Findings;
@@ -57,6 +58,8 @@ pub struct Delivery<'a> {
     pub frame: &'a DeliveredFrame,
     /// Index in `Track::captures`; `None` if the frame is corrupt or was never published.
     pub capture_index: Option<usize>,
+    /// Whether a video decoder that got the earlier deliveries can show the frame.
+    pub is_decodable: bool,
 }
 
 pub struct FaultPeriod<'a> {
@@ -197,7 +200,6 @@ impl<'a> Run<'a> {
             Event::FaultStarted(fault) => fault.scope.list_hosts().iter().all(has_host),
             Event::HostReported { host, .. }
             | Event::BroadcastDelivered { host, .. }
-            | Event::UplinkLimitMeasured { host, .. }
             | Event::HostRemoved { host, .. }
             | Event::HostRestarted { host }
             | Event::ManifestApplied { host, .. }
@@ -224,7 +226,8 @@ impl<'a> Run<'a> {
                     _ => &mut self.superseded_deliveries,
                 };
                 let subscription = Subscription { host: frame.host, track: frame.track };
-                let delivery = Delivery { time_us, frame, capture_index: None };
+                let delivery =
+                    Delivery { time_us, frame, capture_index: None, is_decodable: false };
                 deliveries.entry(subscription).or_default().push(delivery);
             }
             _ => self.records.push(record),
@@ -299,9 +302,11 @@ impl<'a> Run<'a> {
         {
             let track = &self.tracks[&subscription.track];
             deliveries.sort_by_key(|delivery| delivery.time_us);
-            for delivery in deliveries {
+            for delivery in deliveries.iter_mut() {
                 delivery.capture_index = match delivery.frame.payload {
-                    Payload::Valid { frame } => track.find_frame_index(frame),
+                    Payload::Valid { frame } | Payload::Picture(Picture { frame, .. }) => {
+                        track.find_frame_index(frame)
+                    }
                     Payload::Empty => {
                         let key = (subscription.track, delivery.frame.timestamp_us);
                         timestamp_indices.get(&key).copied()
@@ -309,6 +314,7 @@ impl<'a> Run<'a> {
                     Payload::Corrupt => None,
                 };
             }
+            mark_decodable_frames(deliveries);
         }
     }
 }

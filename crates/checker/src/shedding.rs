@@ -3,28 +3,16 @@
 use std::collections::BTreeMap;
 
 use crate::changes::Lifetime;
-use crate::event::{
-    FaultScope, HostDeclaration, MediaKind, SessionIndex, Subscription, TrackDeclaration,
-};
+use crate::event::{FaultScope, HostDeclaration, MediaKind, SessionIndex, Subscription};
 use crate::interval::{INFINITY_US, Interval, RECOVERY_US};
 use crate::run::Run;
-
-const VIDEO_HEADER_PERCENT: u64 = 6;
-const AUDIO_HEADER_BPS: u64 = 24_000;
-
-/// Returns the bitrate of one copy of the track, with nominal packet headers.
-pub fn compute_demand_bps(track: &TrackDeclaration) -> i64 {
-    let header_bps = match track.kind {
-        MediaKind::Audio => AUDIO_HEADER_BPS,
-        MediaKind::Video => track.bitrate_bps / 100 * VIDEO_HEADER_PERCENT,
-    };
-    (track.bitrate_bps + header_bps) as i64
-}
+use crate::slots::SlotHistory;
 
 /// Returns the periods in which a plan shed each subscription although it is audio, or although
 /// the remaining demand was below `min_demand_ratio` of the session's capacity.
 pub fn find_needless_shedding(
     run: &Run,
+    slots: &SlotHistory,
     lifetimes: &BTreeMap<Subscription, Vec<Lifetime>>,
     min_demand_ratio: f64,
 ) -> BTreeMap<Subscription, Vec<Interval>> {
@@ -37,13 +25,13 @@ pub fn find_needless_shedding(
                 && run.hosts[&subscription.host].session == plan.session
                 && lifetimes.iter().any(|lifetime| lifetime.requested_interval().contains(time_us))
         });
-        let get_track = |subscription: &Subscription| run.get_track_declaration(subscription.track);
-        let demand_bps: i64 =
-            remaining.map(|(subscription, _)| compute_demand_bps(get_track(subscription))).sum();
+        let demand_bps: i64 = remaining
+            .map(|(subscription, _)| slots.compute_demand_bps(run, *subscription, time_us))
+            .sum();
         let capacity_bps = compute_capacity_bps(run, plan.session, time_us);
         let has_room = (demand_bps as f64) < min_demand_ratio * capacity_bps as f64;
         for subscription in &plan.shed {
-            if has_room || get_track(subscription).kind == MediaKind::Audio {
+            if has_room || run.get_track_declaration(subscription.track).kind == MediaKind::Audio {
                 periods.entry(*subscription).or_default().push(Interval::new(time_us, end_us));
             }
         }

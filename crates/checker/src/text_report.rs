@@ -29,7 +29,7 @@ impl Rule {
             Self::P5 => "media flows while directors are down",
             Self::P6 => "no host exceeds its uplink limit",
             Self::P7 => "restarted nodes catch up first",
-            Self::P8 => "tracks reach only subscribers and relay nodes",
+            Self::P8 => "only subscribers read a track",
             Self::Recording => "the recording is complete",
             Self::Gate => "the scenario's gates hold",
             Self::Recovery => "the session recovers after the last fault",
@@ -155,6 +155,7 @@ fn write_scalar_metrics(output: &mut Formatter<'_>, metrics: &Metrics) -> fmt::R
     let count = |count: u64| Some(count as f64);
     let mut rows = vec![
         ("longest freeze (ms)", Some(metrics.max_freeze_ms)),
+        ("longest audio freeze (ms)", Some(metrics.max_class_freeze_ms.audio)),
         ("longest decodable freeze (ms)", Some(metrics.max_decodable_freeze_ms)),
         ("longest delivery gap (ms)", Some(metrics.max_delivery_gap_ms)),
         ("protection restored after (ms)", metrics.protection_restore_ms),

@@ -1,32 +1,36 @@
 //! `trackmesh host`: joins a session and serves the local API.
 
 mod check;
+mod key_file;
+pub mod page;
+#[cfg(windows)]
+mod windows_timers;
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use hex::FromHex;
 use trackmesh_host::KnownReplicas;
 use trackmesh_host::api::{AccessPolicy, serve_api, serve_api_during_start};
-use trackmesh_host::network::{
-    DEFAULT_BROADCAST_BPS, find_default_listen_address, measure_uplink_limit,
-};
+use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
 use trackmesh_host::{
-    ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock,
-    close_orphaned_whip_connections,
+    ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock, StageCommand,
+    close_orphaned_whip_connections, run_recorder,
 };
 use trackmesh_protocol::invitation::Invitation;
-use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::units::{Bitrate, BitrateError, parse_bitrate};
 use trackmesh_support::{
     bind_tcp_listener, load_or_create_secret, read_text_file, wait_for_hangup,
     wait_for_shutdown_signal,
 };
 use url::Url;
+
+use key_file::KeyFile;
+
+const TOKEN_FILE_NAME: &str = "trackmesh-host.token";
 
 #[derive(Subcommand)]
 enum HostCommand {
@@ -49,10 +53,10 @@ struct NetworkArguments {
     /// UDP address for media; `[::]:PORT` accepts IPv4 and IPv6 [default: a free port on both]
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
-    /// The part of the measured uplink to leave for this host's own broadcast; 0 for none
+    /// Measure the uplink at the start, and always leave this much of it for this host's own
+    /// broadcast [default: yield to the broadcast when it runs]
     #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate_or_zero)]
-    #[arg(default_value_t = Bitrate(DEFAULT_BROADCAST_BPS))]
-    broadcast_bitrate: Bitrate,
+    broadcast_bitrate: Option<Bitrate>,
 }
 
 #[derive(Args)]
@@ -63,10 +67,10 @@ pub struct HostArguments {
     #[command(flatten)]
     network: NetworkArguments,
     /// This host's private key, created if missing; keep it to rejoin with the same invitation
-    #[arg(long, value_name = "FILE", default_value = "trackmesh-host.key")]
-    key_file: PathBuf,
-    /// The most that this host sends, such as 25Mbps [default: 98% of the measured uplink, less
-    /// --broadcast-bitrate]
+    /// [default: a file in the user's data directory, or an existing ./trackmesh-host.key]
+    #[arg(long, value_name = "FILE")]
+    key_file: Option<PathBuf>,
+    /// The most that this host sends, such as 25Mbps [default: what the uplink has free]
     #[arg(long, value_name = "BITRATE", value_parser = parse_bitrate)]
     #[arg(conflicts_with = "broadcast_bitrate")]
     uplink_limit: Option<u64>,
@@ -76,9 +80,13 @@ pub struct HostArguments {
     /// TCP address of the local API
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
     api_listen: SocketAddr,
-    /// The local API's token, created if missing
-    #[arg(long, value_name = "FILE", default_value = "trackmesh-host.token")]
-    api_token_file: PathBuf,
+    /// The local API's token, created if missing [default: trackmesh-host.token; with --open-page,
+    /// in the user's data directory]
+    #[arg(long, value_name = "FILE")]
+    api_token_file: Option<PathBuf>,
+    /// Open this host's page in the browser; if the host already runs with this option, do only that
+    #[arg(long)]
+    open_page: bool,
     /// DNS name, besides localhost, by which clients may address the API; repeatable
     #[arg(long, value_name = "NAME")]
     api_allow_host: Vec<String>,
@@ -89,15 +97,23 @@ pub struct HostArguments {
     /// input with pipe:; append ?video=TRACK&audio=TRACK to choose the tracks; repeatable
     #[arg(long, value_name = "URL")]
     ingest: Vec<IngestAddress>,
+    /// Where the recordings that the crew starts are written [default: `recordings` beside the key file]
+    #[arg(long, value_name = "DIRECTORY", env = "TRACKMESH_RECORDING_DIRECTORY")]
+    recording_directory: Option<PathBuf>,
     /// Append a JSON line to this file for each frame arrival, duplicate and repair step
     #[arg(long, value_name = "FILE")]
     trace_file: Option<PathBuf>,
+    /// For `lab run`: the subcommand that runs the media stage
+    #[arg(long, hide = true, value_delimiter = ' ', default_value = "stage")]
+    stage_subcommand: Vec<String>,
 }
 
 pub fn run_host(
     arguments: HostArguments,
     clock_skew: Option<&'static dyn ClockSkew>,
 ) -> anyhow::Result<ExitCode> {
+    #[cfg(windows)]
+    windows_timers::raise_timer_resolution();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = match arguments.command {
         Some(HostCommand::Check(arguments)) => runtime.block_on(check::run_check(arguments)),
@@ -121,46 +137,60 @@ async fn serve_host(
     });
     let invitation = read_invitation(&arguments.network)?;
     let listen_address = arguments.network.listen.unwrap_or_else(find_default_listen_address);
-    let listener = bind_tcp_listener(arguments.api_listen)?;
+    let key_file = KeyFile::open(arguments.key_file, &invitation)?;
+    let token_file = match arguments.api_token_file {
+        Some(path) => path,
+        None if arguments.open_page => key_file::create_data_directory()?.join(TOKEN_FILE_NAME),
+        None => TOKEN_FILE_NAME.into(),
+    };
+    let token = load_or_create_secret(&token_file)?;
+    let (listener, _page_lock) = if arguments.open_page {
+        match page::bind_and_open_page(arguments.api_listen, &token, &key_file.path)? {
+            Some((listener, lock)) => (listener, Some(lock)),
+            None => return Ok(()),
+        }
+    } else {
+        (bind_tcp_listener(arguments.api_listen)?, None)
+    };
     let policy = AccessPolicy {
-        token_hash: load_or_create_secret(&arguments.api_token_file)?.compute_hash(),
+        token_hash: token.compute_hash(),
         allowed_hosts: arguments.api_allow_host,
         allowed_origins: arguments.api_allow_origin,
     };
-    let private_key = load_or_create_key(&arguments.key_file)?;
-    let instance_lock = InstanceLock::try_acquire(&arguments.key_file);
-    let whip_state_directory = arguments.key_file.with_added_extension("whip");
+    let instance_lock = InstanceLock::try_acquire(&key_file.path);
+    let whip_state_directory = key_file.path.with_added_extension("whip");
     close_orphaned_whip_connections(&whip_state_directory);
     let ingest_listeners = bind_ingest_listeners(arguments.ingest).await?;
-    let broadcast_bps = arguments.network.broadcast_bitrate.0;
     let replica_file = (arguments.network.director.is_empty())
-        .then(|| arguments.key_file.with_added_extension("replicas"));
+        .then(|| key_file.path.with_added_extension("replicas"));
     let director_urls = KnownReplicas::open(&invitation, replica_file.clone())?.list_base_urls();
     let current_invitation = Invitation { director_urls, ..invitation.clone() };
-    let uplink_limit_bps = match arguments.uplink_limit {
-        Some(limit_bps) => limit_bps,
-        None => {
+    let uplink_limit_bps = match arguments.network.broadcast_bitrate {
+        None | Some(Bitrate(0)) => arguments.uplink_limit,
+        Some(Bitrate(broadcast_bps)) => {
             let limit = measure_uplink_limit(&current_invitation, listen_address, broadcast_bps);
             tokio::select! {
-                limit = serve_api_during_start(&listener, policy.clone(), limit) => limit??,
+                limit = serve_api_during_start(&listener, policy.clone(), limit) => Some(limit??),
                 () = &mut shutdown => return Ok(()),
             }
         }
     };
     let options = HostOptions {
         invitation,
-        private_key,
+        private_key: key_file.key.clone(),
         instance: instance_lock.as_ref().map(|lock| lock.instance.clone()),
         listen_address,
         advertised_addresses: arguments.advertise,
         uplink_limit_bps,
         trace_file: arguments.trace_file,
-        stage_executable: Some(find_own_executable()?),
+        stage_command: Some(StageCommand {
+            executable: find_own_executable()?,
+            arguments: arguments.stage_subcommand,
+        }),
         whip_state_directory: Some(whip_state_directory),
-        track_order_file: Some(arguments.key_file.with_added_extension("tracks")),
-        lateness_file: Some(arguments.key_file.with_added_extension("lateness")),
+        timeline_file: Some(key_file.path.with_added_extension("timelines")),
         replica_file,
-        exit_file: Some(arguments.key_file.with_added_extension("exits")),
+        exit_file: Some(key_file.path.with_added_extension("exits")),
         clock_skew,
     };
     let host = tokio::select! {
@@ -170,12 +200,15 @@ async fn serve_host(
     for ingest_listener in ingest_listeners {
         tokio::spawn(ingest_listener.serve(host.handle().clone()));
     }
+    let recording_directory =
+        arguments.recording_directory.unwrap_or_else(|| key_file.path.with_file_name("recordings"));
+    tokio::spawn(run_recorder(host.handle().clone(), recording_directory));
     let api_url = format!("http://{}", listener.local_addr()?);
-    tracing::info!(api_url, token_file = %arguments.api_token_file.display(), "host started");
+    tracing::info!(api_url, token_file = %token_file.display(), key_file = %key_file.path.display(), "host started");
     let server = serve_api(listener, host.handle().clone(), policy);
     tokio::select! {
         result = server => result.context("the local API failed"),
-        result = host.run_until(shutdown) => result,
+        result = host.run_until(shutdown) => result.map_err(|error| key_file.handle_rejection(error)),
     }
 }
 
@@ -210,13 +243,11 @@ fn read_invitation(arguments: &NetworkArguments) -> anyhow::Result<Invitation> {
         }
         None => arguments.invitation.as_deref().unwrap_or_default().parse()?,
     };
+    anyhow::ensure!(
+        !invitation.is_for_pool_machine(),
+        "the invitation is the credential of the pool machine {:?}; run `trackmesh relay`",
+        invitation.host
+    );
     invitation.override_director_urls(&arguments.director);
     Ok(invitation)
-}
-
-fn load_or_create_key(path: &Path) -> anyhow::Result<PrivateKey> {
-    let bytes = FromHex::from_hex(load_or_create_secret(path)?.0).ok();
-    bytes
-        .map(PrivateKey)
-        .with_context(|| format!("key_file={path:?} must contain 64 hexadecimal digits"))
 }

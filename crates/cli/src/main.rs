@@ -2,10 +2,12 @@
 
 mod allocator;
 mod crew;
+mod desktop;
 mod director;
 mod host;
 mod lab;
 mod logging;
+mod relay;
 mod up;
 
 use std::io::Write;
@@ -17,6 +19,9 @@ use trackmesh_director::platform::SystemPlatform;
 /// Peer network for live co-streams.
 #[derive(Parser)]
 #[command(name = "trackmesh", version)]
+#[command(
+    override_usage = "trackmesh [OPTIONS] <COMMAND>\n       trackmesh <INVITATION_FILE> [HOST_OPTIONS]"
+)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -29,7 +34,7 @@ enum Command {
     /// Play a show on a local cluster, kill the busiest relay and check every promise
     Demo(lab::DemoArguments),
     /// Run scenarios and check recordings
-    #[command(subcommand)]
+    #[command(subcommand, hide = !cfg!(feature = "lab"))]
     Lab(Box<lab::LabCommand>),
     /// Run an idle local cluster with one session
     Up(up::UpArguments),
@@ -37,6 +42,10 @@ enum Command {
     Director(Box<director::DirectorArguments>),
     /// Join a session as a host
     Host(Box<host::HostArguments>),
+    /// Serve many sessions as a machine of the relay pool, or manage the pool
+    Relay(Box<relay::RelayArguments>),
+    /// Make a double click on an invitation file, NAME.trackmesh, start this program for this user
+    Register(desktop::RegisterArguments),
     #[command(flatten)]
     Crew(Box<crew::CrewCommand>),
     /// Run the media stage of a host, which starts this command itself
@@ -67,19 +76,23 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Crew(command) => crew::run_crew_command(*command),
         Command::Completions { shell } => print_completions(shell),
         Command::Stage => trackmesh_stage::run_stage().map(|()| ExitCode::SUCCESS),
+        Command::Register(arguments) => desktop::run_register(arguments),
         Command::Up(arguments) => up::run_cluster(arguments),
         Command::Director(arguments) => arguments.run_command(&SystemPlatform),
         Command::Host(arguments) => host::run_host(*arguments, None),
+        Command::Relay(arguments) => relay::run_relay(*arguments),
     }
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let launch = desktop::Launch::interpret(std::env::args_os().collect(), Arguments::command);
+    let arguments = Arguments::parse_from(&launch.argv);
     arguments.logging.install_subscriber();
     let exit_code = run_command(arguments.command).unwrap_or_else(|error| {
         arguments.logging.print_fatal_error(&error);
         ExitCode::FAILURE
     });
     logging::drain_log();
+    launch.keep_window_open(exit_code);
     exit_code
 }

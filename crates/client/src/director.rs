@@ -27,7 +27,7 @@ const FEED_TIMEOUT: Duration = FEED_KEEPALIVE_INTERVAL.saturating_mul(3);
 
 type Result<T> = std::result::Result<T, ClientError>;
 
-/// Each call tries the replicas in turn until one responds or the timeout expires. All attempts
+/// Each call tries the replicas in turn, a near one first, until one responds or the timeout expires. All attempts
 /// of one call carry the same idempotency key, so a write takes effect once.
 #[derive(Clone)]
 pub struct DirectorClient {
@@ -111,6 +111,32 @@ impl DirectorClient {
         self.delete_resource(&["tokens", name]).await
     }
 
+    pub async fn create_relay(&self, name: &str) -> Result<RelayCredential> {
+        self.post_json(&["relays"], &CreateRelayRequest { name: name.to_owned() }).await
+    }
+
+    pub async fn list_relays(&self) -> Result<RelayList> {
+        self.get_json(&["relays"]).await
+    }
+
+    pub async fn revoke_relay(&self, name: &str) -> Result<()> {
+        self.delete_resource(&["relays", name]).await
+    }
+
+    /// Needs the token of a pool machine.
+    pub async fn submit_heartbeat(&self, heartbeat: &RelayHeartbeat) -> Result<RelayAssignments> {
+        self.post_json(&["relay-heartbeats"], heartbeat).await
+    }
+
+    pub async fn get_restore_status(&self) -> Result<RestoreStatus> {
+        self.get_json(&["restore"]).await
+    }
+
+    pub async fn confirm_restore(&self) -> Result<()> {
+        let path = ["restore", "confirm"];
+        self.send_request(Method::POST, &path, |request| request, async |_| Ok(())).await
+    }
+
     pub async fn get_manifest(&self, session: &str) -> Result<ManifestView> {
         self.get_json(&["sessions", session, "manifest"]).await
     }
@@ -130,8 +156,26 @@ impl DirectorClient {
         session: &str,
         change: &ChangeRequest,
     ) -> Result<ChangeResponse> {
+        self.post_change(session, change, "dry_run").await
+    }
+
+    /// Saves `change` like [`Self::submit_change`], and asks for the plan that results.
+    pub async fn submit_reported_change(
+        &self,
+        session: &str,
+        change: &ChangeRequest,
+    ) -> Result<ChangeResponse> {
+        self.post_change(session, change, "report").await
+    }
+
+    async fn post_change(
+        &self,
+        session: &str,
+        change: &ChangeRequest,
+        query_flag: &str,
+    ) -> Result<ChangeResponse> {
         let change = &encode_change(change);
-        let configure = |request: RequestBuilder| request.query(&[("dry_run", true)]).json(change);
+        let configure = |request: RequestBuilder| request.query(&[(query_flag, true)]).json(change);
         self.send_request(Method::POST, &["sessions", session, "changes"], configure, decode_json)
             .await
     }
@@ -180,6 +224,20 @@ impl DirectorClient {
         self.get_json(&["sessions", session, "status"]).await
     }
 
+    pub async fn list_incidents(
+        &self,
+        session: &str,
+        query: &IncidentQuery,
+    ) -> Result<IncidentList> {
+        let configure = |request: RequestBuilder| request.query(query);
+        self.send_request(Method::GET, &["sessions", session, "incidents"], configure, decode_json)
+            .await
+    }
+
+    pub async fn list_recordings(&self, session: &str) -> Result<RecordingList> {
+        self.get_json(&["sessions", session, "recordings"]).await
+    }
+
     /// The stream ends or fails with its replica; call again to continue on another.
     pub async fn watch_events(&self, session: &str) -> Result<EventStream<SessionEvent>> {
         let decode = async |response| Ok(decode_events(response));
@@ -187,6 +245,25 @@ impl DirectorClient {
         client
             .send_request(Method::GET, &["sessions", session, "events"], |request| request, decode)
             .await
+    }
+
+    /// Sends another client's request with this client's token. `path` is relative to `/v1`. The
+    /// result is null if the response has no body.
+    pub async fn forward_request(
+        &self,
+        method: Method,
+        path: &[&str],
+        query: &[(String, String)],
+        body: &[u8],
+    ) -> Result<Value> {
+        let configure = |request: RequestBuilder| {
+            request.query(query).header("content-type", "application/json").body(body.to_vec())
+        };
+        let decode = async |response: Response| match response.status().as_u16() {
+            204 => Ok(Value::Null),
+            _ => decode_json(response).await,
+        };
+        self.send_request(method, path, configure, decode).await
     }
 
     async fn get_json<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
@@ -227,6 +304,11 @@ impl DirectorClient {
         };
         let request = configure(self.http.post("http://localhost")).build()?;
         let body_bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
+        let probe = |base_url: &_| {
+            let response = self.http.get(join_path(base_url, &["ping"])).send();
+            async { response.await.and_then(Response::error_for_status).ok().map(drop) }
+        };
+        self.replicas.prefer_near_replicas(probe).await;
         self.replicas.run_attempts(self.timeout, affinity, body_bytes, attempt).await
     }
 }

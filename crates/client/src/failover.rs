@@ -1,15 +1,18 @@
-//! Repeats an idempotent request on the replicas of a group until one completes it.
+//! Repeats an idempotent request on the replicas of a group until one completes it. It starts
+//! with a near one.
 
 use std::collections::VecDeque;
 use std::error::Error;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use reqwest::Url;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use trackmesh_support::race_probes;
 
 use crate::ClientError;
 
@@ -19,16 +22,48 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const UPLOAD_TIME_PER_BYTE: Duration = Duration::from_micros(8);
 /// The delay after each replica has failed once.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// While the client is in use, it probes the replicas this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) struct ReplicaSet {
     urls: Vec<Url>,
-    /// By affinity: the index of the replica that responded last.
+    /// By affinity: the index of the replica that responded last, or of a near one.
     preferred_indices: Vec<AtomicUsize>,
+    probed_at: Mutex<Option<Instant>>,
 }
 
 impl ReplicaSet {
     pub fn new(urls: Vec<Url>) -> Self {
-        Self { preferred_indices: (0..urls.len()).map(AtomicUsize::new).collect(), urls }
+        let preferred_indices = (0..urls.len()).map(AtomicUsize::new).collect();
+        Self { urls, preferred_indices, probed_at: Mutex::default() }
+    }
+
+    /// Divides the affinities among the replicas whose `probe` succeeds first, if that is due. Only
+    /// the first call waits for the result; its probe also opens the connection of its request.
+    pub async fn prefer_near_replicas<F: Future<Output = Option<()>> + Send + 'static>(
+        self: &Arc<Self>,
+        probe: impl Fn(&Url) -> F,
+    ) {
+        let previous_time = {
+            let mut probed_at = self.probed_at.lock().unwrap_or_else(PoisonError::into_inner);
+            if self.urls.len() == 1 || probed_at.is_some_and(|time| time.elapsed() < PROBE_INTERVAL)
+            {
+                return;
+            }
+            probed_at.replace(Instant::now())
+        };
+        let (replicas, probes) = (self.clone(), Vec::from_iter(self.urls.iter().map(probe)));
+        let task = tokio::spawn(timeout(PROBE_INTERVAL, async move {
+            let near = race_probes(probes).await;
+            for (preferred, (index, ())) in
+                replicas.preferred_indices.iter().zip(near.iter().cycle())
+            {
+                preferred.store(*index, Ordering::Relaxed);
+            }
+        }));
+        if previous_time.is_none() {
+            timeout(HEDGE_DELAY, task).await.ok();
+        }
     }
 
     /// Returns the first result of `attempt` that is not a transient failure. Each replica has at
@@ -46,8 +81,9 @@ impl ReplicaSet {
         let hedge_delay = (HEDGE_DELAY + UPLOAD_TIME_PER_BYTE.mul_f64(body_bytes as f64))
             .min(max_hedge_delay.max(HEDGE_DELAY));
         let mut deadline = pin!(sleep(timeout));
+        let first_index = preferred_index.load(Ordering::Relaxed);
         let mut idle_indices: VecDeque<usize> = (0..self.urls.len()).collect();
-        idle_indices.rotate_left(preferred_index.load(Ordering::Relaxed));
+        idle_indices.rotate_left(first_index);
         let mut attempts = FuturesUnordered::new();
         let mut next_attempt_at = Instant::now();
         let mut failure_count = 0;
@@ -74,7 +110,10 @@ impl ReplicaSet {
                     last_failures[index] = format_root_cause(&error)
                 }
                 result => {
-                    preferred_index.store(index, Ordering::Relaxed);
+                    // Otherwise a probe may have chosen a nearer replica meanwhile.
+                    if index != first_index {
+                        preferred_index.store(index, Ordering::Relaxed);
+                    }
                     return result;
                 }
             }

@@ -69,14 +69,20 @@ impl HostClient {
         Ok(decode_events(check_status(response).await?))
     }
 
-    /// Connects as the encoder of `track`, which is named without its `HOST/` prefix.
+    /// Connects as the encoder of `track`, which is named without its `HOST/` prefix. `is_opaque`
+    /// states that the payloads hold no picture.
     pub async fn open_publisher(
         &self,
         track: &str,
         rendition: Option<&str>,
+        is_opaque: bool,
     ) -> Result<(FrameWriter, PublisherFeedback), ClientError> {
         let mut url = join_path(&self.base_url, &["v1", "publish", track]);
-        url.set_query(Some("feedback=true"));
+        url.set_query(Some(if is_opaque {
+            "feedback=true&format=opaque"
+        } else {
+            "feedback=true"
+        }));
         if let Some(rendition) = rendition {
             url.query_pairs_mut().append_pair("rendition", rendition);
         }

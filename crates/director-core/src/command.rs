@@ -19,7 +19,9 @@ use trackmesh_protocol::plan::PlanDelta;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
-use crate::state::{CrewToken, DirectorState, EditRecord, SessionId, Uplink};
+use crate::state::{
+    CrewToken, DirectorState, EditRecord, IncidentReport, PoolChange, SessionId, Uplink,
+};
 use crate::{CheckpointSigner, Measurements, RulesVersion};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +78,9 @@ pub enum Action {
         session: String,
         host: String,
     },
+    /// An administrator states that the suspended credentials are valid, and that no process runs
+    /// whose join a restore or rollback has lost, unless it reaches the replicas.
+    ConfirmRestore,
     /// Applies one of the actions above, unless `idempotency_key` was used before. Responds with
     /// [`Response::AppliedOnce`].
     ApplyOnce {
@@ -117,6 +122,17 @@ pub enum Action {
         started_at: Option<SessionTimestamp>,
         #[serde(default)]
         process_history: ProcessHistory,
+        /// 0 before release 0.3.0.
+        #[serde(default)]
+        control_version: u32,
+    },
+    /// A process with the invitation has another control protocol, and so cannot join.
+    ReportRelease {
+        session: SessionId,
+        invitation_hash: SecretHash,
+        release: String,
+        /// That of the proposing replica.
+        control_version: u32,
     },
     /// The first command after all replicas were stopped, when their disks may have been rolled back.
     StartGroup {
@@ -143,6 +159,11 @@ pub enum Action {
         delta: PlanDelta,
         uplinks: BTreeMap<HostId, Uplink>,
     },
+    /// Ignores the reports of other incarnations than the current ones, and saved updates.
+    SaveIncidents {
+        session: SessionId,
+        reports: Vec<IncidentReport>,
+    },
     /// Ignored unless the edit is pending.
     SettleEdit {
         session: SessionId,
@@ -152,9 +173,33 @@ pub enum Action {
         #[serde(default)]
         witnesses: Vec<(HostId, Incarnation)>,
     },
+    /// Revokes the token of a pool machine, and ends its assignments.
+    RevokeRelay {
+        name: String,
+    },
+    UpdatePool {
+        session: SessionId,
+        changes: Vec<PoolChange>,
+    },
 }
 
 impl Action {
+    /// Returns whether the action also updates those that were in
+    /// [`crate::DirectorState::list_witness_sessions`].
+    pub fn revokes_tokens(&self) -> bool {
+        match self {
+            Self::ApplyOnce { action, .. } => action.revokes_tokens(),
+            _ => matches!(
+                self,
+                Self::RevokeToken { .. } | Self::RevokeRelay { .. } | Self::EndSession { .. }
+            ),
+        }
+    }
+
+    pub(crate) fn is_exempt_from_limits(&self) -> bool {
+        matches!(self, Self::SubmitEdit { operation, .. } if operation.is_exempt_from_limits())
+    }
+
     /// Returns the session and publisher of an edit whose target is an offset.
     pub fn find_offset_publisher(&self, state: &DirectorState) -> Option<(SessionId, HostId)> {
         let Self::SubmitEdit { request, track, target: EditTarget::Offset(_), .. } = self else {
@@ -203,6 +248,9 @@ pub struct CrewRequest {
     /// See `ChangeRequest::keep_priorities`.
     #[serde(default)]
     pub keep_priorities: bool,
+    /// See `ChangeRequest::end_edits`.
+    #[serde(default)]
+    pub end_edits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -308,12 +356,22 @@ pub enum CommandError {
     StalePlan { base_version: u64, current: u64 },
     #[error(transparent)]
     JoinRejected(#[from] Rejection),
-    #[error("removing track={0:?} would end its uncleared edits")]
+    #[error(
+        "removing track={0:?} would end its uncleared edits; clear them and wait until the \
+         target of each clear, or set end_edits=true"
+    )]
     EditsInForce(String),
     #[error(
         "expected_created_at_us={expected} differs from the current session's created_at_us={current}"
     )]
     SessionConflict { expected: SessionTimestamp, current: SessionTimestamp },
+    #[error("idempotency_key={0:?} was already used, and its result is no longer retained")]
+    IdempotencyKeyExpired(String),
+    #[error(
+        "the directors were restored or rolled back, so earlier tokens and invitations are suspended \
+         until an administrator runs `trackmesh director confirm-restore`"
+    )]
+    RestoreUnconfirmed,
 }
 
 impl CommandError {

@@ -13,7 +13,7 @@ use trackmesh_protocol::plan::{DegradationState, Plan};
 
 use crate::{CommandError, Measurements, Session, validate_growth};
 
-/// What a host sets by default on an uplink of 25 Mbps: 90%, less 8 Mbps for its own broadcast.
+/// A cautious share of an uplink of 25 Mbps: 90%, less 8 Mbps for the host's own broadcast.
 const DEFAULT_UPLINK_BPS: u64 = 14_500_000;
 const ASSUMED_LINK: LinkMeasurement =
     LinkMeasurement { reachable: true, round_trip_us: 40_000, loss_permille: 0 };
@@ -25,6 +25,19 @@ pub struct Preview {
     pub plan: Plan,
     /// The hosts in `plan` that are not up, or have not reported to the leader.
     pub assumed_uplinks: Vec<AssumedUplink>,
+    /// The hosts that `plan` omits because they are not up.
+    pub absent_hosts: Vec<String>,
+}
+
+/// Plans the saved manifest for the hosts that are up. The arguments are those of [`preview_change`].
+pub fn preview_session(
+    session: &Session,
+    measurements: &Measurements,
+    cancellation: &AtomicBool,
+) -> Preview {
+    let manifest = Manifest::clone(&session.manifest);
+    let plan = compute_plan(session, &manifest, measurements, measurements, cancellation);
+    create_preview(session, manifest, plan, measurements, measurements)
 }
 
 /// Plans for all hosts of the manifest. If they fit but the hosts that are up do not fit without
@@ -38,43 +51,64 @@ pub fn preview_change(
     change: &ChangeRequest,
     cancellation: &AtomicBool,
 ) -> Result<Preview, CommandError> {
-    let &ChangeRequest { ref operations, expected_version, keep_edits, .. } = change;
+    let &ChangeRequest { ref operations, expected_version, keep_edits, end_edits, .. } = change;
     session.validate_creation_time(change.expected_created_at_us)?;
     let is_current = expected_version.is_none_or(|version| version == session.manifest.version);
     let manifest = if operations.is_empty() && is_current {
         Manifest::clone(&session.manifest)
     } else {
         let operations = session.prepare_operations(operations, change.keep_priorities)?;
-        if keep_edits {
+        if keep_edits || !end_edits {
             session.validate_kept_edits(&operations)?;
         }
         session.derive_manifest(&operations, expected_version)?
     };
     validate_growth(&session.manifest, &manifest)?;
-    let compute_plan = |measurements: &Measurements| {
-        preview_plan(&PlanInput {
-            manifest: &manifest,
-            plan: &session.plan,
-            measurements,
-            suspects: &session.list_suspects(measurements),
-            retirable: &BTreeSet::new(),
-            cancellation: Some(cancellation),
-        })
-    };
+    let plan_for = |hosts| compute_plan(session, &manifest, measurements, hosts, cancellation);
     let all_measurements = add_absent_hosts(session, &manifest, measurements);
-    let assume_links = |hosts| add_unmeasured_links(session, measurements, hosts);
-    let mut plan = compute_plan(&assume_links(all_measurements.clone()));
-    let mut planned_hosts = &all_measurements;
+    let (mut plan, mut planned_hosts) = (plan_for(&all_measurements), &all_measurements);
     if manifest.hosts.keys().any(|id| !measurements.contains_key(id)) && is_within_capacity(&plan) {
-        let plan_of_up_hosts = compute_plan(&assume_links(measurements.clone()));
+        let plan_of_up_hosts = plan_for(measurements);
         if !is_within_capacity(&plan_of_up_hosts) {
             (plan, planned_hosts) = (plan_of_up_hosts, measurements);
         }
     }
+    Ok(create_preview(session, manifest, plan, measurements, planned_hosts))
+}
+
+fn compute_plan(
+    session: &Session,
+    manifest: &Manifest,
+    measurements: &Measurements,
+    planned_hosts: &Measurements,
+    cancellation: &AtomicBool,
+) -> Plan {
+    let measurements = &add_unmeasured_links(session, measurements, planned_hosts.clone());
+    preview_plan(&PlanInput {
+        manifest,
+        plan: &session.plan,
+        measurements,
+        suspects: &session.list_suspects(measurements),
+        retirable: &BTreeSet::new(),
+        cancellation: Some(cancellation),
+    })
+}
+
+fn create_preview(
+    session: &Session,
+    manifest: Manifest,
+    plan: Plan,
+    measurements: &Measurements,
+    planned_hosts: &Measurements,
+) -> Preview {
     let assumed_uplinks = (planned_hosts.keys())
         .filter_map(|id| assume_uplink(session, &manifest, measurements, *id))
         .collect();
-    Ok(Preview { manifest, plan, assumed_uplinks })
+    let absent_hosts =
+        (manifest.iter_crew_hosts().filter(|(id, _)| !planned_hosts.contains_key(id)))
+            .map(|(_, host)| host.name.clone())
+            .collect();
+    Preview { manifest, plan, assumed_uplinks, absent_hosts }
 }
 
 fn is_within_capacity(plan: &Plan) -> bool {
@@ -87,14 +121,15 @@ fn has_reported(measurements: &Measurements, id: HostId) -> bool {
     measurements.get(&id).is_some_and(|measurement| measurement.sequence > 0)
 }
 
-/// Returns `None` if the host has reported, or is not in `manifest`.
+/// Returns `None` if the host has reported, is a pool relay, or is not in `manifest`.
 fn assume_uplink(
     session: &Session,
     manifest: &Manifest,
     measurements: &Measurements,
     id: HostId,
 ) -> Option<AssumedUplink> {
-    let host = manifest.hosts.get(&id).filter(|_| !has_reported(measurements, id))?;
+    let host = (manifest.hosts.get(&id))
+        .filter(|host| !has_reported(measurements, id) && !host.is_pool_relay())?;
     let last_known = session.members.get(&id).and_then(|member| member.uplink.as_ref());
     let (uplink_bps, source) = match (measurements.get(&id), host.uplink_bps, last_known) {
         (Some(estimate), ..) => (estimate.uplink_estimate_bps, UplinkSource::LastKnown),

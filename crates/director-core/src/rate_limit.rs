@@ -111,6 +111,10 @@ impl RateLimiter {
             | Action::CreateInvitation { session, .. }
             | Action::RevokeInvitation { session, .. }
             | Action::ConfirmStopped { session, .. } => session,
+            Action::ReportRelease { session, invitation_hash, .. } => {
+                let limits = self.sessions.entry(*session).or_default();
+                return limits.admit_join(convert_timestamp(now), *invitation_hash);
+            }
             Action::ApplyOnce { action, .. } => return self.admit_action(now, state, action),
             _ => return Ok(()),
         };

@@ -20,7 +20,9 @@ impl Action {
                 validate_spelling_length("name", &token.name)?;
                 validate_spelling_length("session", token.role.get_session().unwrap_or_default())
             }
-            Self::RevokeToken { name } => validate_spelling_length("name", name),
+            Self::RevokeToken { name } | Self::RevokeRelay { name } => {
+                validate_spelling_length("name", name)
+            }
             Self::CreateInvitation { session, host, .. }
             | Self::RevokeInvitation { session, host }
             | Self::ConfirmStopped { session, host } => {

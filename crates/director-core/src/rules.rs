@@ -2,7 +2,7 @@
 //!
 //! Replicas validate a command when they apply it, and replay their log at every start. So a
 //! release that accepts, refuses or stores anything differently adds a version, and keeps the
-//! earlier behavior for entries of earlier versions. A check that reads no replicated state belongs
+//! earlier behavior in `state::migration`. A check that reads no replicated state belongs
 //! before the proposal instead, where it needs no version.
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,9 @@ impl RulesVersion {
     pub const V4: Self = Self(4);
     /// Release 0.2.2.
     pub const V5: Self = Self(5);
-    pub const CURRENT: Self = Self::V5;
+    /// Release 0.3.0.
+    pub const V6: Self = Self(6);
+    pub const CURRENT: Self = Self::V6;
 }
 
 impl Default for RulesVersion {

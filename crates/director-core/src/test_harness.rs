@@ -66,8 +66,12 @@ impl Replica {
             .0
     }
 
+    /// May end edits.
     pub fn change_manifest(&mut self, operations: Value) {
-        self.apply_action(create_change(None, None, operations)).unwrap();
+        let mut action = create_change(None, None, operations);
+        let Action::ChangeManifest { request, .. } = &mut action else { unreachable!() };
+        request.end_edits = true;
+        self.apply_action(action).unwrap();
     }
 
     pub fn invite_host(&mut self, index: u32) {

@@ -5,10 +5,9 @@ pub mod backup;
 pub mod consensus;
 pub mod driver;
 pub mod group;
-pub mod later_state;
 pub mod operator;
 pub mod platform;
-mod runtime_thread;
+pub mod runtime_thread;
 pub mod server;
 mod stun_server;
 
@@ -23,17 +22,9 @@ pub async fn run_director(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     trackmesh_support::raise_open_file_limit();
-    let revocation_search = later_state::start_revocation_search(config)?;
     let (server, messages) = ReplicaServer::<DirectorState>::open(config)?;
     let _stun_server = stun_server::start_udp_server(config.listen_address)?;
     let driver = Driver::start(server.consensus.clone(), messages, config);
-    if let Some(search) = revocation_search {
-        tokio::spawn(later_state::repeat_revocations(
-            search,
-            server.consensus.clone(),
-            driver.clone(),
-        ));
-    }
     let token_hash = config.group.administrator_token_hash();
     let router = api::create_router(
         server.consensus.clone(),

@@ -34,7 +34,7 @@ pub struct OperatorClient {
 
 impl OperatorClient {
     pub fn new(group: &GroupFile) -> anyhow::Result<Self> {
-        let pool = ConnectionPool::new(GroupKey::new(&group.group_key), group.tls.compute_pin()?);
+        let pool = ConnectionPool::new(GroupKey::new(group), group.tls.compute_pin()?);
         Ok(Self { pool, seed_addresses: group.replicas.iter().cloned().collect() })
     }
 

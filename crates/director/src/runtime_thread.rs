@@ -7,7 +7,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
 /// Dropping it cancels the runtime's tasks, and waits for its blocking jobs.
-pub(crate) struct RuntimeThread {
+pub struct RuntimeThread {
     pub handle: Handle,
     stop: CancellationToken,
     thread: Option<JoinHandle<()>>,

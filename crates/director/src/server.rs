@@ -62,13 +62,16 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let mut http_server = HttpServer::new(Some(group.tls.create_server_config()?))?;
         http_server.write_timeout = Some(WRITE_TIMEOUT);
         let disk = Disk::open_on_platform(data_directory, *platform)?;
-        let key = GroupKey::new(&group.group_key);
+        let key = GroupKey::new(group);
         let consensus_thread = RuntimeThread::start("consensus")?;
         let context = consensus_thread.handle.enter();
         let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?));
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
         let (consensus, messages) = Consensus::open(replica, disk, transport.clone())
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
+        if let Some(store) = platform.open_volatile_store(&consensus.replica_id().to_string()) {
+            consensus.attach_volatile_store(store);
+        }
         tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");
         drop(context);
         let restored_at_us = group.restored_at_us;
@@ -104,7 +107,7 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let runtime = &consensus_thread.handle;
         let router = application.merge(create_replica_router(
             consensus.clone(),
-            key,
+            key.clone(),
             restored_at_us,
             runtime.clone(),
         ));
@@ -120,7 +123,7 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         };
         let result = tokio::select! {
             result = &mut replica => return result?,
-            error = wait_for_successor(&consensus, &transport, restored_at_us) => Err(error),
+            error = wait_for_successor(&consensus, &transport, &key, restored_at_us) => Err(error),
             () = http_server => Ok(()),
             () = drain => Ok(()),
         };
@@ -134,10 +137,22 @@ impl<S: ReplicatedState> ReplicaServer<S> {
 async fn wait_for_successor<S: ReplicatedState>(
     consensus: &Consensus<S>,
     transport: &ConnectionPool,
+    key: &GroupKey,
     restored_at_us: i64,
 ) -> anyhow::Error {
     loop {
         tokio::time::sleep(SUCCESSOR_POLL_INTERVAL).await;
+        let membership = consensus.get_committed_membership();
+        if membership.log_id().is_some() {
+            key.announce_restore_time(restored_at_us);
+        }
+        // A sole voter connects to nobody, so it learns of a successor when that connects to it.
+        if membership.voter_ids().count() == 1 && key.get_peer_restore_time() > restored_at_us {
+            return anyhow::anyhow!(
+                "a restore has replaced this group of one, and has this address. Start this replica \
+                 with the new group file and an empty data directory"
+            );
+        }
         let is_successor = |member: &Member| {
             member.is_voter && transport.get_restore_time(&member.address) > Some(restored_at_us)
         };

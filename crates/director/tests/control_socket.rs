@@ -35,7 +35,11 @@ async fn start_replica_on_platform(
     directory: &std::path::Path,
     platform: &'static dyn Platform,
 ) -> (Driver, SocketAddr) {
-    let listen_address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    // Bound but not listening, which keeps other tests off the port until the replica has it.
+    let reservation = tokio::net::TcpSocket::new_v4().unwrap();
+    reservation.set_reuseaddr(true).unwrap();
+    reservation.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listen_address = reservation.local_addr().unwrap();
     let files = NewGroup {
         group_file: directory.join("group"),
         token_file: directory.join("token"),
@@ -250,4 +254,34 @@ async fn a_queued_host_receives_keepalives_and_then_joins() {
     };
     drop(sync_guard);
     assert!(matches!(receive_message(&mut queued_socket).await, Welcome { .. }));
+}
+
+#[tokio::test]
+async fn a_host_of_another_release_is_told_both_releases_and_recorded() {
+    let directory = tempfile::tempdir().unwrap();
+    let (driver, address) = start_replica(directory.path()).await;
+    let mut session = driver.watch_session(SessionId(0));
+    for (path, expected) in [
+        ("/v5/control", "before 0.3.0 (control protocol 5)"),
+        ("/v99/control?release=9.1.0&later=1", "9.1.0 (control protocol 99)"),
+    ] {
+        let url = format!("ws://{address}{path}");
+        let (mut socket, _) = tokio_tungstenite::connect_async(url).await.unwrap();
+        let fields = ("show", "valid", PublicKey([1; 32]), [(); 3]);
+        let hello = std::collections::BTreeMap::from([("Hello", fields)]);
+        socket.send(Message::binary(encode_wire(&hello))).await.unwrap();
+        let Rejected(Rejection::Unavailable(reason)) = receive_message(&mut socket).await else {
+            panic!("path={path} was not rejected")
+        };
+        assert!(
+            reason.contains(expected) && reason.contains(env!("CARGO_PKG_VERSION")),
+            "{reason}"
+        );
+        let recording = session.wait_for(|session| {
+            let session = session.as_ref().unwrap();
+            let host = session.manifest.find_host("a");
+            host.and_then(|host| session.get_other_release(host)) == Some(expected)
+        });
+        tokio::time::timeout(Duration::from_secs(60), recording).await.unwrap().unwrap();
+    }
 }

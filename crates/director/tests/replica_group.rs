@@ -295,12 +295,17 @@ async fn operator_replaces_and_removes_replicas() {
     assert_eq!(replacement.read_values().await, [1]);
     assert!(!replacement.list_member_addresses().contains(&group.get_address(2)));
 
-    for index in [1, 0] {
-        retry_until_ok(async || client.remove_replica(get_address(index)).await).await;
-    }
-    drop(replicas);
+    retry_until_ok(async || client.remove_replica(get_address(1)).await).await;
+    replicas.pop();
     replacement.write_value(2).await;
-    assert_eq!(replacement.list_member_addresses(), [group.get_address(3)]);
+    for result in [
+        client.remove_replica(get_address(0)).await,
+        client.add_replica(get_address(3), Some(get_address(0))).await.map(drop),
+    ] {
+        assert_error_contains(result, "would leave voter_count=1");
+    }
+    assert_eq!(replacement.list_member_addresses().len(), 2);
+    assert!(!replacement.list_member_addresses().contains(&group.get_address(1)));
 }
 
 #[tokio::test]
@@ -426,28 +431,6 @@ fn the_parent_directory_of_the_group_file_is_created() {
     let files = NewGroup { group_file, ..group.describe_files() };
     files.create_files(&ValueList::default()).unwrap();
     GroupFile::read_file(&files.group_file).unwrap();
-}
-
-#[tokio::test]
-async fn a_sole_voter_on_a_copied_directory_waits_until_its_disk_is_trusted() {
-    let group = Group::reserve_addresses();
-    let address = group.get_address(0).to_string();
-    let files = NewGroup { replicas: vec![address.clone()], ..group.describe_files() };
-    files.create_files(&ValueList(vec![1])).unwrap();
-    group.start_replica(0).read_values().await;
-    let [path, copy] = ["log.redb", "copy"].map(|name| files.data_directory.join(name));
-    std::fs::copy(&path, &copy).unwrap();
-    std::fs::rename(copy, path).unwrap();
-
-    let (replica, client) = (group.start_replica(0), group.create_client());
-    retry_until_ok(async || {
-        assert!(!replica.consensus.get_leadership().is_ready, "the replica did not wait");
-        client.trust_disk(&address).await
-    })
-    .await;
-    assert_eq!(replica.read_values().await, [1]);
-    drop(replica);
-    assert_eq!(group.start_replica(0).read_values().await, [1]);
 }
 
 #[tokio::test]
@@ -614,6 +597,36 @@ async fn a_group_stops_once_its_restore_has_formed_at_the_address_of_a_voter() {
         "a restore has replaced this group",
     );
     replicas.into_iter().for_each(|replica| drop(replica.take_result()));
+}
+
+#[tokio::test]
+async fn an_image_of_a_group_of_one_stops_when_its_restored_group_connects_to_it() {
+    let group = Group::reserve_addresses();
+    let old_files = NewGroup {
+        group_file: group.directory.path().join("old.toml"),
+        data_directory: group.directory.path().join("old"),
+        replicas: vec![group.get_address(0).to_string()],
+        ..group.describe_files()
+    };
+    old_files.create_files(&ValueList(vec![1])).unwrap();
+    let old_group = GroupFile::read_file(&old_files.group_file).unwrap();
+    group.describe_files().restore_backup(Backup::new(&old_group, ValueList(vec![1]))).unwrap();
+    let data_directory = old_files.data_directory;
+    let old_config = ServerConfig { group: old_group, data_directory, ..group.create_config(0) };
+
+    // A group that cannot form does not stop the old one.
+    let old = Group::start_with_config::<ValueList>(&old_config);
+    let unformed = group.start_replica(1);
+    old.write_value(2).await;
+    assert!(!old.has_exited());
+    drop((old, unformed));
+
+    let mut replicas = group.start_replicas().await;
+    drop(replicas.remove(0));
+    let image = Group::start_with_config::<ValueList>(&old_config);
+    retry_until_ok(async || image.has_exited().then_some(()).ok_or("the image runs")).await;
+    assert_error_contains(image.take_result(), "a restore has replaced this group of one");
+    assert_eq!(replicas[0].read_values().await, [1]);
 }
 
 #[tokio::test]

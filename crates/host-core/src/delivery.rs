@@ -1,5 +1,8 @@
 //! Turns the ordered frames of a track's streams into one sequence for local readers.
 
+mod authentication;
+mod rendition_switch;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,27 +11,31 @@ use bytes::Bytes;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
-use trackmesh_protocol::manifest::{HostRole, Manifest, TrackKind};
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use self::rendition_switch::RenditionSelector;
+use crate::bus::BusHistory;
 use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
-use crate::event::{DeliveredFrame, HostEvent};
+use crate::encryption::Keyring;
+use crate::event::{DeliveredFrame, EARLY_LANE_COUNT, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::{FrameType, Signal, assemble_frame};
+use crate::message::{FrameHeader, FrameType, Signal};
 use crate::relay::CachedFrame;
 use crate::relay::former_children::FormerChildren;
 use crate::segment::Segment;
 
 /// From the delivery deadline to beyond the 3 s for which readers hold a picture after their playout delay.
 const HELD_PICTURE_AGES_US: std::ops::Range<u64> = 400_000..10_000_000;
+/// A reader holds the last picture of an unsubscribed track for 3 s, until its successor has one.
+const OUTGOING_PICTURE_AGE_US: u64 = 3_500_000;
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-/// A new rendition replaces, without a keyframe, one that has fallen this far behind it.
-const RENDITION_IDLE_TIME: Duration = Duration::from_millis(200);
-/// Two paths can report the capture time of one frame this far apart.
-const CAPTURE_TIME_ERROR: Duration = Duration::from_millis(10);
+/// The first frame of a new rendition waits up to this age for the last ones of the previous one,
+/// which the stage may have left out. It then still precedes a reader's playout time.
+const MAX_HANDOVER_AGE: Duration = Duration::from_millis(250);
 /// After this long without a frame, a keyframe request does not wait for the next one.
 const TRACK_IDLE_TIME: Duration = Duration::from_millis(500);
 /// Exceeds the frames by which B-frames or a slower encoder put one rendition behind another.
@@ -45,21 +52,33 @@ struct DeliveredPosition {
     timestamp: SessionTimestamp,
 }
 
+/// The sequences of a track that readers can take. Each ascends and has no duplicates.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DeliveryOrder {
+    /// All frames, each after the earlier ones have arrived or can no longer be awaited.
+    Complete,
+    /// Only the audio frames that wait behind a missing one in the complete sequence. Each goes to
+    /// the first lane that has no later frame, so repeated frames go to the second.
+    Early,
+}
+
+/// How a frame follows the previous one of its sequence.
+struct Continuity {
+    /// `None` in the complete sequence.
+    early_lane: Option<usize>,
+    previous_sequence: Option<u64>,
+    gap: bool,
+}
+
 struct TrackDelivery {
     name: Arc<str>,
     publisher: HostId,
     witness: EditWitness,
     last_delivered: Option<DeliveredPosition>,
+    last_early: [Option<(Incarnation, u64)>; EARLY_LANE_COUNT],
     /// The timestamps of the latest delivered frames, each with its rendition.
     recent_pictures: VecDeque<(SessionTimestamp, u8)>,
-    /// The rendition whose route added this host most recently.
-    assigned_rendition: u8,
-    /// The first sequence number received of `assigned_rendition` while another is delivered.
-    assigned_since: Option<u64>,
-    /// The delivered rendition has reached the keyframe at which the assigned one takes over.
-    rendition_ended: bool,
-    /// The rendition whose route dropped this host most recently, and the capture time of that.
-    dropped_rendition: Option<(u8, MonotonicTime)>,
+    selector: RenditionSelector,
     needs_keyframe: bool,
     next_keyframe_request_at: MonotonicTime,
     removed_at: Option<MonotonicTime>,
@@ -68,12 +87,73 @@ struct TrackDelivery {
 }
 
 impl TrackDelivery {
-    /// Decides whether a frame continues the delivered sequence.
-    fn accept_frame(&mut self, frame: DeliveredPosition, frame_type: FrameType) -> bool {
-        let Some(last) = self.last_delivered else { return true };
-        if frame.rendition == self.assigned_rendition && frame.rendition != last.rendition {
-            self.assigned_since.get_or_insert(frame.sequence);
+    fn admit_keyframe_request(&mut self, now: MonotonicTime) -> bool {
+        let is_admitted = now >= self.next_keyframe_request_at;
+        if is_admitted {
+            self.next_keyframe_request_at = now + KEYFRAME_REQUEST_INTERVAL;
         }
+        is_admitted
+    }
+
+    /// Appends a frame to the complete sequence, unless that has moved past it.
+    fn append_frame(
+        &mut self,
+        frame: DeliveredPosition,
+        header: &FrameHeader,
+        predecessor: Option<u64>,
+        is_handover: bool,
+    ) -> Option<Continuity> {
+        if !self.accept_frame(frame, header.frame_type, is_handover) {
+            return None;
+        }
+        let last = self.last_delivered.replace(frame);
+        let changes_rendition = last.is_some_and(|last| last.rendition != frame.rendition);
+        if self.recent_pictures.len() == RECENT_PICTURE_COUNT {
+            self.recent_pictures.pop_front();
+        }
+        self.recent_pictures.push_back((frame.timestamp, frame.rendition));
+        let previous_sequence =
+            last.filter(|last| last.incarnation == frame.incarnation).map(|last| last.sequence);
+        let gap = previous_sequence.zip(predecessor).is_none_or(|(delivered, predecessor)| {
+            match changes_rendition {
+                true => !header.is_keyframe() || delivered < predecessor,
+                false => delivered != predecessor,
+            }
+        });
+        Some(Continuity { early_lane: None, previous_sequence, gap })
+    }
+
+    /// Appends a frame to an early lane, if it is ahead of that and of the complete sequence. Only
+    /// the latter may change the incarnation or the rendition.
+    fn append_early_frame(
+        &mut self,
+        frame: DeliveredPosition,
+        predecessor: Option<u64>,
+    ) -> Option<Continuity> {
+        let last = self.last_delivered?;
+        let key = Some((frame.incarnation, frame.sequence));
+        if (frame.incarnation, frame.rendition) != (last.incarnation, last.rendition)
+            || frame.sequence <= last.sequence
+        {
+            return None;
+        }
+        let lane = self.last_early.iter().position(|latest| *latest < key)?;
+        let previous_sequence = std::mem::replace(&mut self.last_early[lane], key)
+            .filter(|(incarnation, _)| *incarnation == frame.incarnation)
+            .map(|(_, sequence)| sequence);
+        let gap = predecessor.is_none() || previous_sequence != predecessor;
+        Some(Continuity { early_lane: Some(lane), previous_sequence, gap })
+    }
+
+    /// Decides whether a frame continues the delivered sequence.
+    fn accept_frame(
+        &mut self,
+        frame: DeliveredPosition,
+        frame_type: FrameType,
+        is_handover: bool,
+    ) -> bool {
+        let Some(last) = self.last_delivered else { return true };
+        self.selector.record_frame(last, frame);
         if (frame.incarnation, frame.sequence) <= (last.incarnation, last.sequence) {
             return false;
         }
@@ -81,23 +161,8 @@ impl TrackDelivery {
         if frame.incarnation != last.incarnation && frame.timestamp <= last.timestamp {
             return false;
         }
-        if self.repeats_picture(frame) {
-            return false;
-        }
-        if frame.captured_at - last.captured_at > RENDITION_IDLE_TIME {
-            return true;
-        }
-        if frame.rendition != last.rendition {
-            let is_dropped = self.dropped_rendition.is_some_and(|(rendition, dropped_at)| {
-                rendition == last.rendition && frame.captured_at + CAPTURE_TIME_ERROR >= dropped_at
-            });
-            return is_dropped
-                || frame.rendition == self.assigned_rendition
-                    && (frame_type != FrameType::Dependent || self.rendition_ended);
-        }
-        self.rendition_ended |= frame_type == FrameType::SwitchKeyframe
-            && self.assigned_since.is_some_and(|since| since <= frame.sequence);
-        !self.rendition_ended
+        !self.repeats_picture(frame)
+            && self.selector.select_frame(last, frame, frame_type, is_handover)
     }
 
     /// Renditions may order their pictures differently, so a greater sequence number does not prove
@@ -114,7 +179,7 @@ impl TrackDelivery {
     }
 }
 
-/// By track name, the publisher's incarnation and the timestamp of the last delivered frame.
+/// By track name, the publisher's incarnation and the greatest delivered timestamp.
 pub(crate) type DeliveredFrames = BTreeMap<Arc<str>, (Incarnation, SessionTimestamp)>;
 
 pub(crate) struct Delivery {
@@ -127,7 +192,9 @@ pub(crate) struct Delivery {
     /// By publisher, the latest incarnation that is known to have ended.
     ended_incarnations: BTreeMap<HostId, Incarnation>,
     tracks: SmallMap<TrackId, Box<TrackDelivery>>,
+    pub keyring: Keyring,
     pub edit_logs: EditLogs,
+    pub buses: BusHistory,
     pub former_children: FormerChildren,
     keyframe_requests: Vec<StreamId>,
     /// The tracks that need a keyframe and have delivered no frame since.
@@ -135,7 +202,7 @@ pub(crate) struct Delivery {
 }
 
 impl Delivery {
-    pub fn new(joined_at: MonotonicTime) -> Self {
+    pub fn new(joined_at: MonotonicTime, keyring: Keyring) -> Self {
         Self {
             earlier_frames: DeliveredFrames::new(),
             joined_at,
@@ -143,7 +210,9 @@ impl Delivery {
             manifest_applied_at: joined_at,
             ended_incarnations: BTreeMap::new(),
             tracks: SmallMap::default(),
+            keyring,
             edit_logs: EditLogs::default(),
+            buses: BusHistory::default(),
             former_children: FormerChildren::new(),
             keyframe_requests: Vec::new(),
             unrequested_keyframes: BTreeSet::new(),
@@ -168,11 +237,9 @@ impl Delivery {
                 publisher: segment.route.publisher(),
                 witness: EditWitness::default(),
                 last_delivered,
+                last_early: Default::default(),
                 recent_pictures: VecDeque::new(),
-                assigned_rendition: stream.rendition,
-                assigned_since: None,
-                rendition_ended: false,
-                dropped_rendition: None,
+                selector: RenditionSelector::new(stream.rendition),
                 needs_keyframe: false,
                 next_keyframe_request_at: MonotonicTime::MIN,
                 removed_at: None,
@@ -181,40 +248,52 @@ impl Delivery {
         });
         track.witness.record_incarnation(segment.incarnation);
         if starts_subscription {
-            track.dropped_rendition.take_if(|(rendition, _)| *rendition == stream.rendition);
-            track.assigned_rendition = stream.rendition;
-            track.assigned_since = None;
-            track.rendition_ended = false;
+            track.selector.start_subscription(stream.rendition);
         }
     }
 
     /// Records that this host gets no frame of `stream` that was captured from `dropped_at` on.
     pub fn end_subscription(&mut self, stream: StreamId, dropped_at: MonotonicTime) {
         if let Some(track) = self.tracks.get_mut(&stream.track) {
-            track.dropped_rendition = Some((stream.rendition, dropped_at));
-            // A change of rendition was reverted before its keyframe.
-            if stream.rendition == track.assigned_rendition
-                && let Some(last) = track.last_delivered
-            {
-                track.assigned_rendition = last.rendition;
-                (track.assigned_since, track.rendition_ended) = (None, false);
-            }
+            track.selector.end_subscription(stream.rendition, dropped_at, track.last_delivered);
         }
     }
 
-    /// Delivers the complete frame `number` of `segment`, unless the track has moved past it.
+    /// Returns whether the complete frame `number` of `segment` has overtaken the last frames of this
+    /// host's previous rendition, which may still arrive in time.
+    pub fn awaits_previous_rendition(
+        &self,
+        now: MonotonicTime,
+        segment: &Segment,
+        number: u64,
+        frame: &CachedFrame,
+    ) -> bool {
+        let may_wait = segment.is_handover
+            && number == segment.first_frame
+            && now - frame.captured_at < MAX_HANDOVER_AGE;
+        let find_last = || self.tracks.get(&segment.route.stream.track)?.last_delivered;
+        may_wait
+            && find_last().is_some_and(|last| {
+                last.incarnation == segment.incarnation
+                    && frame.captured_at - last.captured_at < FRAME_LIFETIME
+                    && (frame.plaintext.as_ref())
+                        .and_then(|(header, _)| find_predecessor(header, number))
+                        .is_some_and(|predecessor| last.sequence < predecessor)
+            })
+    }
+
+    /// Delivers the frame `number` of `segment`, if it is decrypted and the track has not moved past it.
     /// This host must have the frame's version of the edit log.
     pub fn deliver_frame(
         &mut self,
         links: &mut Links,
+        order: DeliveryOrder,
         segment: &Segment,
         number: u64,
         frame: &CachedFrame,
     ) {
         let stream = segment.route.stream;
-        // The publisher uses an older route until it has the next.
-        let is_unsubscribed = segment.route.manifest_version < self.manifest.version
-            && !self.is_subscribed(links.local_host, stream.track);
+        let is_unsubscribed = self.is_unsubscribed(&segment.route, links.local_host);
         let Some(track) = self.tracks.get_mut(&stream.track) else { return };
         let ended_incarnation = self.ended_incarnations.get(&track.publisher);
         if track.is_replaced
@@ -224,12 +303,7 @@ impl Delivery {
         {
             return;
         }
-        let Some((header, payload)) =
-            assemble_frame(frame.iter_fragments().map(|(_, message)| message))
-        else {
-            links.events.counters.malformed_messages += 1;
-            return;
-        };
+        let Some((header, payload)) = frame.plaintext.clone() else { return };
         let timestamp = SessionTimestamp(
             segment.base_timestamp.0.saturating_add_signed(header.timestamp_offset_us),
         );
@@ -254,44 +328,31 @@ impl Delivery {
             && self.earlier_frames.get(&track.name).is_some_and(|&(incarnation, last)| {
                 incarnation != position.incarnation && timestamp <= last
             });
-        if steps_back || !track.accept_frame(position, header.frame_type) {
-            return;
-        }
-        let last = track.last_delivered.replace(position);
-        let changes_rendition = last.is_some_and(|last| last.rendition != position.rendition);
-        if changes_rendition || track.rendition_ended {
-            track.assigned_since = None;
-            track.rendition_ended = false;
-        }
-        if track.recent_pictures.len() == RECENT_PICTURE_COUNT {
-            track.recent_pictures.pop_front();
-        }
-        track.recent_pictures.push_back((timestamp, position.rendition));
-        let previous_sequence =
-            last.filter(|last| last.incarnation == position.incarnation).map(|last| last.sequence);
-        let predecessor = position
-            .sequence
-            .checked_sub(header.sequence_step)
-            .filter(|_| header.sequence_step > 0);
-        let gap = previous_sequence.zip(predecessor).is_none_or(|(delivered, predecessor)| {
-            match changes_rendition {
-                true => !header.is_keyframe() || delivered < predecessor,
-                false => delivered != predecessor,
+        let predecessor = find_predecessor(&header, number);
+        let continuity = match order {
+            _ if steps_back => None,
+            DeliveryOrder::Complete => {
+                track.append_frame(position, &header, predecessor, segment.is_handover)
             }
-        });
+            DeliveryOrder::Early => track.append_early_frame(position, predecessor),
+        };
+        let Some(Continuity { early_lane, previous_sequence, gap }) = continuity else { return };
 
         self.unrequested_keyframes.remove(&stream.track);
         track.needs_keyframe = segment.route.kind == TrackKind::Video
             && !header.is_keyframe()
             && (gap || track.needs_keyframe);
-        if track.needs_keyframe && links.now >= track.next_keyframe_request_at {
-            track.next_keyframe_request_at = links.now + KEYFRAME_REQUEST_INTERVAL;
+        if track.needs_keyframe && track.admit_keyframe_request(links.now) {
             self.keyframe_requests.push(stream);
         }
-        links.events.counters.delivered_frames += 1;
+        links.events.counters.delivered_frames += u64::from(order == DeliveryOrder::Complete);
+        let build_event = |frame| match early_lane {
+            None => HostEvent::Frame(frame),
+            Some(lane) => HostEvent::EarlyFrame { lane, frame },
+        };
         let (payload, format) =
             if edits.removes_payload() { (Bytes::new(), payload) } else { (payload, Bytes::new()) };
-        links.events.push_event(HostEvent::Frame(DeliveredFrame {
+        links.events.push_event(build_event(DeliveredFrame {
             metadata: FrameMetadata {
                 track: track.name.clone(),
                 incarnation: position.incarnation,
@@ -301,10 +362,12 @@ impl Delivery {
                 edits,
                 rendition: position.rendition,
                 gap,
+                silent: header.frame_type == FrameType::Silent,
                 delay_us: to_microseconds_u32(links.now - frame.captured_at),
             },
             previous_sequence,
             kind: segment.route.kind,
+            bus: self.buses.select_received_bus(links.local_host, segment, frame.captured_at),
             payload,
             format,
             expires_at: frame.captured_at + FRAME_LIFETIME,
@@ -317,6 +380,14 @@ impl Delivery {
             delivery.needs_keyframe = true;
         }
         self.unrequested_keyframes.extend(self.manifest.find_track(track));
+    }
+
+    /// Requests a keyframe now, unless the track has done so within `KEYFRAME_REQUEST_INTERVAL`.
+    pub fn send_keyframe_request(&mut self, now: MonotonicTime, stream: StreamId) {
+        if self.tracks.get_mut(&stream.track).is_some_and(|track| track.admit_keyframe_request(now))
+        {
+            self.keyframe_requests.push(stream);
+        }
     }
 
     /// Records that frames of `stream` were lost, which may be the last before an idle period.
@@ -338,7 +409,8 @@ impl Delivery {
             }) else {
                 continue;
             };
-            let rendition = self.tracks.get(&id).map_or(0, |track| track.assigned_rendition);
+            let rendition =
+                self.tracks.get(&id).map_or(0, |track| track.selector.assigned_rendition);
             let stream = StreamId { track: id, rendition };
             if links.is_reachable(track.publisher) {
                 links.send_signal(track.publisher, stream, &Signal::IdleKeyframeRequest);
@@ -353,14 +425,20 @@ impl Delivery {
             .is_some_and(|track| track.subscriptions.contains_key(&host))
     }
 
-    /// Returns the members of `route` that a later manifest no longer allows to receive its track.
+    /// Returns whether a manifest after that of `route` lacks the subscription of `host`. The publisher
+    /// uses a route until it has the next.
+    pub fn is_unsubscribed(&self, route: &Route, host: HostId) -> bool {
+        route.manifest_version < self.manifest.version
+            && !self.is_subscribed(host, route.stream.track)
+    }
+
+    /// Returns the subscribers of `route` that a later manifest has unsubscribed, and its removed hosts.
     pub fn iter_unsubscribed_hosts(&self, route: &Route) -> impl Iterator<Item = HostId> {
-        let is_outdated = route.manifest_version < self.manifest.version;
-        route.nodes.iter().skip(1).map(|node| node.host).filter(move |host| {
-            is_outdated
-                && !self.is_subscribed(*host, route.stream.track)
-                && self.manifest.hosts.get(host).is_none_or(|host| host.role != HostRole::Relay)
-        })
+        let nodes = route.nodes.iter().skip(1).filter(move |node| {
+            self.is_unsubscribed(route, node.host)
+                && (node.subscriber || !self.manifest.hosts.contains_key(&node.host))
+        });
+        nodes.map(|node| node.host)
     }
 
     /// Returns what this process has delivered of the current tracks, under any incarnation.
@@ -370,29 +448,23 @@ impl Delivery {
         frames.extend(self.tracks.values().filter(|track| !track.is_replaced).filter_map(
             |track| {
                 let last = track.last_delivered?;
-                Some((track.name.clone(), (last.incarnation, last.timestamp)))
+                let timestamps = track.recent_pictures.iter().map(|(timestamp, _)| *timestamp);
+                let newest = timestamps.fold(last.timestamp, Ord::max);
+                Some((track.name.clone(), (last.incarnation, newest)))
             },
         ));
         frames
     }
 
-    /// Lists the greatest timestamp of each track of `publisher` up to `last_incarnation`, also in
-    /// `earlier_frames`.
-    pub fn list_earlier_timestamps(
+    /// Returns the greatest timestamp of `publisher` in `earlier_frames`, up to `last_incarnation`.
+    pub fn find_earlier_timestamp(
         &self,
         publisher: HostId,
         last_incarnation: Incarnation,
-    ) -> Vec<(TrackId, SessionTimestamp)> {
-        let tracks = self.manifest.tracks.iter().filter(|(_, track)| track.publisher == publisher);
-        let timestamps = tracks.filter_map(|(id, track)| {
-            let earlier = (self.earlier_frames.get(track.name.as_str()))
-                .filter(|(incarnation, _)| *incarnation <= last_incarnation)
-                .map(|(_, timestamp)| *timestamp);
-            let received = (self.tracks.get(id))
-                .and_then(|track| track.witness.find_newest_timestamp(last_incarnation));
-            Some((*id, earlier.max(received)?))
-        });
-        timestamps.collect()
+    ) -> Option<SessionTimestamp> {
+        let tracks = self.manifest.tracks.values().filter(|track| track.publisher == publisher);
+        let frames = tracks.filter_map(|track| self.earlier_frames.get(track.name.as_str()));
+        frames.filter(|it| it.0 <= last_incarnation).map(|(_, timestamp)| *timestamp).max()
     }
 
     /// Returns the greatest timestamp received from `publisher` up to `last_incarnation`.
@@ -444,7 +516,7 @@ impl Delivery {
         });
     }
 
-    /// Lists the last picture of each subscribed video track that has stopped recently, or that has
+    /// Lists the last picture of each video track that has stopped recently, or that is subscribed and has
     /// edits which its log lacks. `was_still` tells that a track's picture was current until recently.
     pub fn list_held_pictures(
         &self,
@@ -454,15 +526,16 @@ impl Delivery {
     ) -> Vec<(TrackId, SessionTimestamp)> {
         let pictures = self.tracks.iter().filter_map(|(id, track)| {
             let timestamp = track.witness.find_newest_timestamp(Incarnation(u32::MAX))?;
-            let is_held = HELD_PICTURE_AGES_US
-                .contains(&session_time.0.saturating_sub(timestamp.0))
-                || was_still(&track.name)
-                || self.edit_logs.held_pictures.edits.iter().any(|held| held.track == *id);
+            let age_us = session_time.0.saturating_sub(timestamp.0);
             let descriptor = self.manifest.tracks.get(id)?;
-            (is_held
-                && descriptor.kind == TrackKind::Video
-                && descriptor.subscriptions.contains_key(&host))
-            .then_some((*id, timestamp))
+            let is_held = if descriptor.subscriptions.contains_key(&host) {
+                HELD_PICTURE_AGES_US.contains(&age_us)
+                    || was_still(&track.name)
+                    || self.edit_logs.held_pictures.edits.iter().any(|held| held.track == *id)
+            } else {
+                age_us < OUTGOING_PICTURE_AGE_US || was_still(&track.name)
+            };
+            (is_held && descriptor.kind == TrackKind::Video).then_some((*id, timestamp))
         });
         pictures.collect()
     }
@@ -482,11 +555,22 @@ impl Delivery {
     pub fn apply_manifest(&mut self, now: MonotonicTime, manifest: &Arc<Manifest>) {
         (self.manifest, self.manifest_applied_at) = (manifest.clone(), now);
         self.tracks.retain(|id, track| {
-            *id >= manifest.next_track_id
-                || manifest.tracks.contains_key(id)
-                || now - *track.removed_at.get_or_insert(now) < REMOVED_TRACK_RETENTION
+            match manifest.tracks.get(id) {
+                // Another host may have signed a segment with the ID before it was assigned.
+                Some(descriptor) => descriptor.publisher == track.publisher,
+                None => {
+                    *id >= manifest.next_track_id
+                        || now - *track.removed_at.get_or_insert(now) < REMOVED_TRACK_RETENTION
+                }
+            }
         });
         self.edit_logs
             .retain_tracks(|id| self.tracks.contains_key(&id) || manifest.tracks.contains_key(&id));
     }
+}
+
+/// Returns the sequence number of the frame that precedes the frame `number` in its stream.
+fn find_predecessor(header: &FrameHeader, number: u64) -> Option<u64> {
+    let sequence = number.saturating_add(header.sequence_offset);
+    sequence.checked_sub(header.sequence_step).filter(|_| header.sequence_step > 0)
 }

@@ -8,12 +8,14 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::{FrameMetadata, TrackEdits};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::{Bus, Manifest, TrackKind};
 use trackmesh_protocol::stage::StageJob;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::message::RepairCause;
 use crate::status::HostCounters;
+
+pub const EARLY_LANE_COUNT: usize = 2;
 
 #[derive(Clone, Debug)]
 pub enum HostEvent {
@@ -24,6 +26,12 @@ pub enum HostEvent {
     },
     ManifestApplied(Arc<Manifest>),
     Frame(DeliveredFrame),
+    /// An audio frame that has overtaken a missing one, and comes again as a `Frame` after that.
+    /// The frames of each `lane` ascend.
+    EarlyFrame {
+        lane: usize,
+        frame: DeliveredFrame,
+    },
     /// A full-quality frame of this host as its subscribers get it; see `HostCore::set_local_readers`.
     FramePublished(DeliveredFrame),
     /// The driver must pass `job` to the media stage of the stream `input`, and each job's result to
@@ -60,6 +68,8 @@ pub struct DeliveredFrame {
     /// That of the stream's previous frame in this incarnation. A reader that lacks it has a gap.
     pub previous_sequence: Option<u64>,
     pub kind: TrackKind,
+    /// The driver must pass a monitor frame only to a reader that asks for that bus.
+    pub bus: Bus,
     pub payload: Bytes,
     /// The publisher's `FrameAnnotations::format` if an edit has removed the payload, else empty.
     pub format: Bytes,

@@ -9,10 +9,12 @@
 //!                            delivery -> HostEvent::Frame
 //! ```
 
+mod bus;
 mod control;
 mod delivery;
 mod edit_log;
 mod edit_witness;
+mod encryption;
 mod event;
 mod host;
 mod links;
@@ -24,11 +26,12 @@ mod segment;
 mod status;
 
 pub use control::ReconnectPolicy;
-pub use event::{DeliveredFrame, HostEvent, TraceEvent};
-pub use host::{HostConfig, HostCore, Neighbor, Topology};
+pub use event::{DeliveredFrame, EARLY_LANE_COUNT, HostEvent, TraceEvent};
+pub use host::{HostConfig, HostCore, INCIDENT_REVIEW_INTERVAL, Neighbor, Topology};
 pub use message::RepairCause;
 pub use publish::{
-    FrameAnnotations, MAX_STAGE_JOBS, PublishError, PublishReceipt, StageError, VideoCodec,
+    CaptureTime, FrameAnnotations, MAX_STAGE_JOBS, PublishError, PublishReceipt, StageError,
+    StageWarning,
 };
 pub use reader_cursor::{ReadableFrame, ReaderCursor};
 pub use status::{HostCounters, HostStatus, PeerStatus};

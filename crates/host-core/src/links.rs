@@ -31,6 +31,8 @@ const MAX_REPLANNING_DELAY: Duration = Duration::from_secs(1);
 const PROXY_MESSAGE_LIFETIME: Duration = Duration::from_millis(1500);
 /// Parity counts as this much younger than its frame, so that it delays fewer original fragments.
 const PARITY_LAG: Duration = Duration::from_millis(50);
+/// After this time in the queue, the first path or its repair is as fast.
+const MAX_SECOND_PATH_WAIT: Duration = Duration::from_millis(40);
 
 /// Orders a fragment among those of its kind, which otherwise leave oldest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,10 +45,12 @@ pub(crate) enum Urgency {
     Repair(Duration),
     /// Redundancy that follows a frame with this lead.
     Parity(Duration),
-    /// The frame exceeds its track's declared bitrate, and yields to all others.
+    /// The frame exceeds its track's declared bitrate, and yields to all others of its kind.
     Excess,
-    /// An unrequested second copy, which yields to all others.
+    /// A second copy, which yields to all planned audio and video.
     Repetition,
+    /// Audio on its second path. It is dropped instead of delayed or retransmitted.
+    SecondPath,
 }
 
 pub(crate) struct Links<'a> {
@@ -65,11 +69,18 @@ impl Links<'_> {
         urgency: Urgency,
         body: &Bytes,
     ) {
-        let class = match kind {
-            TrackKind::Audio => MessageClass::Audio,
-            TrackKind::Video => MessageClass::Video,
+        let class = match (kind, urgency) {
+            (_, Urgency::Repetition) | (TrackKind::Video, Urgency::Excess) => {
+                MessageClass::BestEffort
+            }
+            (TrackKind::Audio, _) => MessageClass::Audio,
+            (TrackKind::Video, _) => MessageClass::Video,
         };
-        let expires_at = captured_at + FRAME_LIFETIME;
+        let mut expires_at = captured_at + FRAME_LIFETIME;
+        if urgency == Urgency::SecondPath {
+            let arrival_time = self.now + self.get_round_trip(peer) / 2;
+            expires_at = expires_at.min(arrival_time + MAX_SECOND_PATH_WAIT);
+        }
         let message = OutboundMessage {
             class,
             origin_time: captured_at,
@@ -79,11 +90,12 @@ impl Links<'_> {
                     captured_at - lead
                 }
                 Urgency::Parity(lead) => captured_at - lead + PARITY_LAG,
-                Urgency::Excess | Urgency::Repetition => expires_at,
+                Urgency::Excess => expires_at,
+                Urgency::Repetition | Urgency::SecondPath => captured_at,
             },
             retransmitted: matches!(
                 urgency,
-                Urgency::Repair(_) | Urgency::Parity(_) | Urgency::Repetition
+                Urgency::Repair(_) | Urgency::Parity(_) | Urgency::Repetition | Urgency::SecondPath
             ),
             reports_sending: matches!(urgency, Urgency::FrameEnd(_)),
             body: body.clone(),

@@ -1,22 +1,24 @@
 //! The messages that hosts exchange over links. The link's version covers this format.
 //!
 //! A message starts with a varint: 0 for a signal, 1 for a segment, 2 for an observation, 3 for
-//! a proxy message, 4 for an edit page, and otherwise the stream of a fragment. Segments are
-//! MessagePack; everything else is postcard.
+//! a proxy message, 4 for an edit page, and otherwise the stream of a fragment. Segments are a
+//! signature and MessagePack; everything else is postcard.
 
 use std::net::SocketAddr;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use trackmesh_protocol::codec;
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, StreamId, TrackId};
+use trackmesh_protocol::keys::Signature;
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_RENDITIONS_PER_TRACK};
 use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
-pub use crate::edit_log::{EditChange, EditPage, LogHead};
+pub use crate::edit_log::{EditChange, EditPage, LogDigest, LogHead};
+pub use crate::encryption::{FrameDecryptor, FrameEncryptor, Keyring, SignedContent, WrappedKeys};
 pub use crate::segment::Segment;
 
 const SIGNAL_TAG: u8 = 0;
@@ -28,7 +30,7 @@ const FIRST_STREAM_TAG: u64 = 5;
 const STREAMS_PER_TRACK: u64 = MAX_RENDITIONS_PER_TRACK as u64 + 1;
 const MAX_FRAGMENT_HEADER_BYTES: usize = 32;
 /// The tag and all fields of an edit page but its changes.
-const MAX_EDIT_PAGE_HEADER_BYTES: usize = 56;
+const MAX_EDIT_PAGE_HEADER_BYTES: usize = 152;
 const MIN_FRAGMENT_PAYLOAD_BYTES: usize = MAX_MEDIA_MESSAGE_BYTES - MAX_FRAGMENT_HEADER_BYTES;
 const MAX_FRAGMENTS_PER_FRAME: usize = MAX_FRAME_BYTES / MIN_FRAGMENT_PAYLOAD_BYTES + 2;
 /// Each fragment but the last belongs to the parity group `index % PARITY_GROUP_COUNT`.
@@ -66,7 +68,7 @@ pub struct FragmentHeader {
     pub excess: bool,
 }
 
-/// Precedes the payload in the concatenated fragments of a frame.
+/// Precedes the encrypted payload in the concatenated fragments of a frame.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "PackedFrameHeader", into = "PackedFrameHeader")]
 pub struct FrameHeader {
@@ -85,12 +87,12 @@ pub struct FrameHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FrameType {
     Dependent,
-    /// A keyframe of the encoder, or of the media stage at the same picture.
-    AlignedKeyframe,
-    /// A keyframe that the media stage made on request, which other renditions do not have.
-    UnalignedKeyframe,
-    /// An aligned keyframe while a subscriber is also in the route of another rendition.
+    Keyframe,
+    /// A keyframe at a picture that is one of the encoder too, while a subscriber is also in the route
+    /// of another rendition.
     SwitchKeyframe,
+    /// See `FrameMetadata::silent`.
+    Silent,
 }
 
 /// The fields of `FrameHeader`, with `sequence_step << 2 | frame_type` as the third.
@@ -109,9 +111,9 @@ impl From<PackedFrameHeader> for FrameHeader {
     ) -> Self {
         let frame_type = match step_and_type & 3 {
             0 => FrameType::Dependent,
-            1 => FrameType::AlignedKeyframe,
-            2 => FrameType::UnalignedKeyframe,
-            _ => FrameType::SwitchKeyframe,
+            1 => FrameType::Keyframe,
+            2 => FrameType::SwitchKeyframe,
+            _ => FrameType::Silent,
         };
         let sequence_step = step_and_type >> 2;
         Self { timestamp_offset_us, sequence_offset, sequence_step, frame_type, edit_version }
@@ -119,6 +121,13 @@ impl From<PackedFrameHeader> for FrameHeader {
 }
 
 impl FrameHeader {
+    /// Returns the metadata that the payload's encryption authenticates.
+    pub fn encode_metadata(&self) -> [u8; 32] {
+        let (offset_us, sequence_offset, step_and_type, edit_version) = (*self).into();
+        let fields = [offset_us.cast_unsigned(), sequence_offset, step_and_type, edit_version];
+        fields.map(u64::to_be_bytes).as_flattened().try_into().expect("4 fields have 32 bytes")
+    }
+
     pub fn is_keyframe(&self) -> bool {
         self.frame_type != FrameType::Dependent
     }
@@ -160,6 +169,12 @@ pub enum Signal {
     /// To the publisher: the sender needs a keyframe and gets no frames. Only an idle encoder is
     /// asked, because otherwise the path is at fault, and the next frame repeats the request.
     IdleKeyframeRequest,
+    /// To the parent: the sender's downlink has no room for the stream. It expires unless repeated.
+    Pause,
+    /// Starts, renews or ends a second copy of an audio stream. The receiver does not answer.
+    CopyRequest {
+        is_needed: bool,
+    },
 }
 
 /// What the sender has observed of a host, regardless of any stream.
@@ -170,7 +185,7 @@ pub enum Observation {
     /// To a restarted host: the greatest timestamp that the sender received from its earlier
     /// incarnations, on any track.
     Timestamp(Option<SessionTimestamp>),
-    /// The fast heartbeats of this third host have stopped.
+    /// The heartbeats of this third host have stopped.
     Silence(HostId),
     /// The sender has paused or its monotonic clock has jumped, and it reaches no director.
     ClockGap { sent_at: MonotonicTime },
@@ -178,8 +193,6 @@ pub enum Observation {
     SessionTime { sent_at: MonotonicTime, timestamp: SessionTimestamp },
     /// The source of the sender's track is alive, and its picture at `timestamp` is still current.
     StillPicture { track: TrackId, timestamp: SessionTimestamp },
-    /// Precedes `Timestamp`, for each track whose own greatest timestamp is far ahead of the clock.
-    TrackTimestamp { track: TrackId, timestamp: SessionTimestamp },
 }
 
 /// Finds or uses a path to the directors through other hosts.
@@ -255,7 +268,7 @@ impl Holding {
 /// Stream tag, incarnation, segment, frame, and the index with its three flags.
 type PackedFragmentHeader = (u64, u32, u32, u64, u16);
 
-fn append_postcard(mut buffer: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn append_postcard(mut buffer: Vec<u8>, value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, &mut buffer).expect("a Vec accepts any length");
     buffer
 }
@@ -272,8 +285,17 @@ pub fn encode_proxy_message(message: &ProxyMessage) -> Bytes {
     append_postcard(vec![PROXY_TAG], message).into()
 }
 
-pub fn encode_segment(segment: &Segment) -> Bytes {
-    [&[SEGMENT_TAG], codec::encode_wire(segment).as_slice()].concat().into()
+/// `keyring` is that of the segment's publisher.
+pub fn encode_segment(segment: &Segment, keyring: &mut Keyring) -> Bytes {
+    let content = codec::encode_wire(segment);
+    let signature = keyring.sign_message(SignedContent::Segment, &content);
+    [&[SEGMENT_TAG], &signature.0[..], &content].concat().into()
+}
+
+/// Returns the signature of the segment in `message`, and the bytes that it covers.
+pub fn split_segment(message: &[u8]) -> Option<(Signature, &[u8])> {
+    let (signature, content) = message.strip_prefix(&[SEGMENT_TAG])?.split_first_chunk()?;
+    Some((Signature(*signature), content))
 }
 
 /// Splits `changes` into pages of one datagram each. `page` is the first one, without changes.
@@ -348,19 +370,17 @@ pub fn encode_fragments(
         .collect()
 }
 
-/// Joins all messages of one frame, given in order, into its header and payload.
+/// Joins all messages of one frame, given in order, into its header and encrypted payload.
 pub fn assemble_frame<'a>(
     messages: impl Iterator<Item = &'a Bytes>,
-) -> Option<(FrameHeader, Bytes)> {
+) -> Option<(FrameHeader, Vec<u8>)> {
     let mut parts = SmallVec::<[&[u8]; 16]>::new();
     for message in messages {
         parts.push(postcard::take_from_bytes::<PackedFragmentHeader>(message).ok()?.1);
     }
-    // A `Vec` without spare capacity becomes `Bytes` without a second allocation.
-    let mut data = Bytes::from(parts.concat());
-    let (header, payload) = postcard::take_from_bytes(&data).ok()?;
-    data.advance(data.len() - payload.len());
-    Some((header, data))
+    let header;
+    (header, parts[0]) = postcard::take_from_bytes(parts.first()?).ok()?;
+    Some((header, parts.concat()))
 }
 
 /// Returns the header of the frame whose first fragment is `message`.
@@ -376,7 +396,7 @@ pub fn decode_message(message: &[u8]) -> Option<PeerMessage> {
             let (stream, signal) = postcard::from_bytes(rest).ok()?;
             PeerMessage::Signal(stream, signal)
         }
-        (&SEGMENT_TAG, rest) => PeerMessage::Segment(codec::decode(rest).ok()?),
+        (&SEGMENT_TAG, _) => PeerMessage::Segment(codec::decode(split_segment(message)?.1).ok()?),
         (&OBSERVATION_TAG, rest) => PeerMessage::Observation(postcard::from_bytes(rest).ok()?),
         (&PROXY_TAG, rest) => PeerMessage::Proxy(postcard::from_bytes(rest).ok()?),
         (&EDIT_PAGE_TAG, rest) => PeerMessage::EditPage(postcard::from_bytes(rest).ok()?),

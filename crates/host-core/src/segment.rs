@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
+
+use crate::encryption::WrappedKeys;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Segment {
@@ -23,4 +25,15 @@ pub struct Segment {
     pub edit_version: u64,
     /// The segment has no frames. It carries the route and `edit_version` while the encoder is silent.
     pub is_idle: bool,
+    /// A subscriber that the route adds has been sent its previous rendition up to the frame before
+    /// `first_frame`, and no later one.
+    pub is_handover: bool,
+    /// The members of the route whose broadcast must not play these frames.
+    pub monitor_hosts: Vec<HostId>,
+    /// The `max_input_delay_ms` of audio whose input states no capture times, or else 0.
+    pub input_delay_ms: u32,
+    /// By planned node, the one-way delay of its link from the publisher. Empty for video.
+    pub publisher_delays_ms: Vec<u8>,
+    /// `None` if the segment is idle.
+    pub keys: Option<WrappedKeys>,
 }

@@ -1,12 +1,15 @@
 //! The host's state as its local API reports it.
 
 use serde::{Deserialize, Serialize};
+use trackmesh_protocol::api::RecordingStatus;
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_transport::TransportCounters;
 use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct HostStatus {
+    #[serde(default)]
+    pub session: String,
     /// `None` until the host has joined.
     pub name: Option<String>,
     pub incarnation: Option<Incarnation>,
@@ -23,6 +26,11 @@ pub struct HostStatus {
     pub links: Vec<PeerStatus>,
     /// Tracks whose encoder currently exceeds the declared bitrate.
     pub tracks_over_bitrate: Vec<String>,
+    /// This host's tracks that an encoder or a client of `/v1/publish` is sending.
+    #[serde(default)]
+    pub tracks_with_source: Vec<String>,
+    #[serde(default)]
+    pub recording: RecordingStatus,
     pub counters: HostCounters,
     #[schema(value_type = Object)]
     pub transport: TransportCounters,
@@ -56,4 +64,7 @@ pub struct HostCounters {
     pub proxied_connections: u64,
     /// Messages from authenticated peers that could not be decoded.
     pub malformed_messages: u64,
+    /// Frames, segments and edit pages that were not those of their track's publisher.
+    #[serde(default)]
+    pub authentication_failures: u64,
 }

@@ -1,17 +1,19 @@
-//! The control connection, which moves to the next replica whenever it ends.
+//! The control connection, which moves to the next replica whenever it ends, and to a nearer one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{SinkExt, StreamExt};
+use rand::seq::IteratorRandom;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval, sleep_until, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout};
 use tokio_tungstenite::tungstenite::error::ProtocolError::ResetWithoutClosingHandshake;
+use tokio_tungstenite::tungstenite::handshake::client::Response;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{Error, Message};
 use tokio_tungstenite::{Connector, MaybeTlsStream, WebSocketStream, client_async_tls_with_config};
@@ -19,9 +21,12 @@ use tokio_util::io::InspectReader;
 use tokio_util::task::AbortOnDropHandle;
 use trackmesh_host_core::ReconnectPolicy;
 use trackmesh_protocol::codec::{decode, encode_wire};
-use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, HostMessage, Rejection};
+use trackmesh_protocol::control::{
+    CONTROL_PATH, CONTROL_VERSION, DirectorMessage, HostMessage, RELEASE, Rejection,
+    SEVERAL_SITES_HEADER, describe_release,
+};
 use trackmesh_support::tls::create_client_config;
-use trackmesh_support::{DirectorUrls, WarningThrottle, connect_tcp_stream};
+use trackmesh_support::{DirectorUrls, WarningThrottle, connect_tcp_stream, race_probes};
 use url::{Position, Url};
 
 use crate::KnownReplicas;
@@ -36,13 +41,25 @@ const READ_BUFFER_BYTES: usize = 8 << 10;
 const MAX_MESSAGE_BYTES: usize = 1 << 30;
 /// Shorter than the silence after which the host tries the next replica.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
-const CLOSED_MESSAGE: &str =
-    "the connection closed; the replica stopped, is unreachable or is older than this host";
+/// The mean time until the host looks for a nearer replica, which doubles after each search.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_secs(4);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(300);
+const CLOSED_MESSAGE: &str = "the connection closed; the replica stopped or is unreachable";
 const NO_RESPONSE_MESSAGE: &str =
     "the replica accepted the connection but sent no message; run `trackmesh host check`";
 
 pub(crate) type Connection<S = TcpStream> = WebSocketStream<MaybeTlsStream<S>>;
 type ControlConnection = Connection<InspectReader<TcpStream, Box<dyn FnMut(&[u8]) + Send>>>;
+
+struct OpenConnection {
+    url: Url,
+    socket: ControlConnection,
+    /// Each received byte sets it.
+    has_new_bytes: Arc<AtomicBool>,
+    connect_duration: Duration,
+    /// See [`SEVERAL_SITES_HEADER`].
+    has_several_sites: bool,
+}
 
 pub enum LinkEvent {
     /// With the time that the attempt took.
@@ -146,25 +163,34 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
     let mut policy = ReconnectPolicy::new(urls.len(), rand::random(), clock.now());
     let mut throttle = WarningThrottle::default();
     let mut attempts = FuturesUnordered::new();
+    let mut has_several_sites = false;
     loop {
         if let Some(index) = policy.poll_attempt(clock.now()) {
-            let (url, started_at) = (urls[index].clone(), clock.now());
-            let connector = connector.clone();
-            attempts.push(async move {
-                let outcome = open_control_connection(&url, connector).await;
-                (url, clock.now() - started_at, outcome)
-            });
+            let (url, connector) = (urls[index].clone(), connector.clone());
+            attempts.push(async move { (open_control_connection(&url, connector).await, url) });
         }
-        let (url, connect_duration, outcome) = tokio::select! {
+        let (outcome, mut url) = tokio::select! {
             Some(completed) = attempts.next() => completed,
             () = sleep_until(clock.to_instant(policy.poll_timeout())) => continue,
         };
         let result = match outcome {
-            Ok(connection) => {
+            Ok(mut connection) => {
                 attempts.clear();
                 policy.handle_connected(clock.now());
-                let result =
-                    exchange_messages(connection, connect_duration, &replicas, &events).await;
+                has_several_sites |= connection.has_several_sites;
+                let mut search_interval = MIN_SEARCH_INTERVAL;
+                let result = loop {
+                    let search = find_nearer_replica(&url, &urls, &connector, &mut search_interval);
+                    connection = tokio::select! {
+                        result = exchange_messages(connection, &replicas, &events) => break result,
+                        nearer = Box::pin(search), if has_several_sites => nearer,
+                    };
+                    url = connection.url.clone();
+                    tracing::info!(%url, "moving to a nearer replica");
+                    if events.send(TaskEvent::Disconnected).await.is_err() {
+                        return;
+                    }
+                };
                 let current = replicas.list_control_urls();
                 if current.urls != urls {
                     DirectorUrls { urls, pin } = current;
@@ -190,29 +216,75 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
     }
 }
 
+/// Returns a connection to a replica that serves hosts and is nearer than the one at `current_url`.
+async fn find_nearer_replica(
+    current_url: &Url,
+    urls: &[Url],
+    connector: &Connector,
+    search_interval: &mut Duration,
+) -> OpenConnection {
+    loop {
+        sleep(search_interval.mul_f64(rand::random_range(0.5..1.5))).await;
+        *search_interval = MAX_SEARCH_INTERVAL.min(2 * *search_interval);
+        let probes = urls.iter().map(async |url| {
+            let connection = open_control_connection(url, connector.clone()).await.ok()?;
+            connection.has_several_sites.then_some(connection)
+        });
+        let near = race_probes(Vec::from_iter(probes)).await;
+        if near.iter().all(|(_, connection)| connection.url != *current_url)
+            && let Some((_, connection)) = near.into_iter().choose(&mut rand::rng())
+        {
+            return connection;
+        }
+    }
+}
+
 pub(crate) async fn open_connection(
     url: &Url,
     connector: Connector,
     connect_timeout: Duration,
 ) -> anyhow::Result<Connection> {
-    open_websocket(url, connector, connect_timeout, WebSocketConfig::default(), |stream| stream)
-        .await
+    let config = WebSocketConfig::default();
+    Ok(open_websocket(url, connector, connect_timeout, config, |stream| stream).await?.0)
 }
 
-/// Also returns a flag that each received byte sets.
 async fn open_control_connection(
     url: &Url,
     connector: Connector,
-) -> anyhow::Result<(ControlConnection, Arc<AtomicBool>)> {
+) -> anyhow::Result<OpenConnection> {
+    let started_at = tokio::time::Instant::now();
     let has_new_bytes = Arc::new(AtomicBool::new(false));
     let flag = has_new_bytes.clone();
     let record_bytes = Box::new(move |_: &[u8]| flag.store(true, Ordering::Relaxed));
     let wrap_stream = |stream| InspectReader::new(stream, record_bytes as _);
     let limit = Some(MAX_MESSAGE_BYTES);
     let config = WebSocketConfig::default().max_frame_size(limit).max_message_size(limit);
-    let attempt =
-        open_websocket(url, connector, ReconnectPolicy::CONNECT_TIMEOUT, config, wrap_stream);
-    Ok((attempt.await?, has_new_bytes))
+    let mut request_url = url.clone();
+    request_url.query_pairs_mut().append_pair("release", RELEASE);
+    let attempt = open_websocket(
+        &request_url,
+        connector,
+        ReconnectPolicy::CONNECT_TIMEOUT,
+        config,
+        wrap_stream,
+    );
+    let connection = attempt.await.map_err(|error| match error.downcast_ref() {
+        // Later releases name their own in a rejection.
+        Some(Error::Http(response)) if response.status() == 404 => anyhow!(
+            "this host runs release {}, and the server is a director before 0.3.0, or no director; \
+             upgrade the directors first",
+            describe_release(Some(RELEASE), CONTROL_VERSION)
+        ),
+        _ => error,
+    });
+    let (socket, response) = connection?;
+    Ok(OpenConnection {
+        url: url.clone(),
+        socket,
+        has_new_bytes,
+        connect_duration: started_at.elapsed(),
+        has_several_sites: response.headers().contains_key(SEVERAL_SITES_HEADER),
+    })
 }
 
 async fn open_websocket<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
@@ -221,7 +293,7 @@ async fn open_websocket<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     connect_timeout: Duration,
     config: WebSocketConfig,
     wrap_stream: impl FnOnce(TcpStream) -> S,
-) -> anyhow::Result<Connection<S>> {
+) -> anyhow::Result<(Connection<S>, Response)> {
     let config = config.read_buffer_size(READ_BUFFER_BYTES);
     let host = &url[Position::BeforeHost..Position::AfterHost];
     let port = url.port_or_known_default().context("the URL has no port")?;
@@ -229,13 +301,12 @@ async fn open_websocket<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         let stream = wrap_stream(connect_tcp_stream(format!("{host}:{port}")).await?);
         client_async_tls_with_config(url.as_str(), stream, Some(config), Some(connector)).await
     };
-    Ok(timeout(connect_timeout, attempt).await??.0)
+    Ok(timeout(connect_timeout, attempt).await??)
 }
 
 /// Returns `Ok` if the driver ended a connection on which the replica had responded.
 async fn exchange_messages(
-    (mut connection, has_new_bytes): (ControlConnection, Arc<AtomicBool>),
-    connect_duration: Duration,
+    OpenConnection { socket: mut connection, has_new_bytes, connect_duration, .. }: OpenConnection,
     replicas: &KnownReplicas,
     events: &mpsc::Sender<TaskEvent>,
 ) -> anyhow::Result<()> {

@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,8 @@ use std::time::Duration;
 use tokio::sync::{broadcast, mpsc, watch};
 use tokio::time::sleep_until;
 use trackmesh_host_core::{
-    DatagramError, DeliveredFrame, HostConfig, HostCore, HostEvent, decode_tunnel_address,
+    DatagramError, DeliveredFrame, EARLY_LANE_COUNT, HostConfig, HostCore, HostEvent,
+    decode_tunnel_address,
 };
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::frame::TrackEdits;
@@ -25,15 +25,17 @@ use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
 use crate::exit_record::ExitRecord;
 use crate::handle::{EditsInForce, HostHandle};
-use crate::network::{Discovery, Traversal, TunnelEvent};
+use crate::network::{Discovery, Traversal, TunnelEvent, TunnelRecipients};
 use crate::publisher::PublisherRegistry;
 use crate::socket::MediaSocket;
-use crate::stage::StageSupervisor;
+use crate::stage::{StageCommand, StageSupervisor};
 use crate::trace::TraceWriter;
 
 const CALL_QUEUE_LENGTH: usize = 64;
 /// More than the socket buffer holds, and finite so that a flood cannot starve the timers.
 const MAX_DATAGRAMS_PER_ITERATION: usize = 8192;
+/// After a longer iteration the timer may be due again, so the driver yields to other sessions.
+const MAX_UNINTERRUPTED_TIME: Duration = Duration::from_millis(1);
 
 /// A function that a [`HostHandle`] runs on the driver's task.
 pub type Call = Box<dyn FnOnce(&mut HostState, MonotonicTime) + Send>;
@@ -46,6 +48,8 @@ pub struct HostState {
     pub manifests: Feed<Arc<Manifest>, 256>,
     /// Holds one delivery deadline of frames at 5,000 frames a second.
     pub frames: Feed<Arc<DeliveredFrame>, 2048>,
+    /// The audio frames that have overtaken a missing one.
+    pub early_frames: [Feed<Arc<DeliveredFrame>, 256>; EARLY_LANE_COUNT],
     /// The full-quality frames that this host publishes.
     pub published_frames: Feed<Arc<DeliveredFrame>, 256>,
     pub publishers: PublisherRegistry,
@@ -118,7 +122,7 @@ impl Driver {
         director: DirectorLink,
         trace: Option<TraceWriter>,
         clock: Clock,
-        stage_executable: Option<PathBuf>,
+        stage_command: Option<StageCommand>,
     ) -> (Self, HostHandle) {
         let traversal = Traversal::new(clock, &config, socket.local_address, discovery);
         let state = HostState {
@@ -126,6 +130,7 @@ impl Driver {
             manifest: None,
             manifests: Feed(None),
             frames: Feed(None),
+            early_frames: std::array::from_fn(|_| Feed(None)),
             published_frames: Feed(None),
             publishers: PublisherRegistry::default(),
             stalls: StallDetector::new(clock.now()),
@@ -143,12 +148,17 @@ impl Driver {
             director,
             calls,
             edits,
-            stages: StageSupervisor::new(stage_executable, sender.clone()),
+            stages: StageSupervisor::new(stage_command, sender.clone()),
             trace,
             transmit_buffer: vec![],
             version_warnings: WarningThrottle::default(),
         };
         (driver, HostHandle::new(sender, edit_receiver, clock))
+    }
+
+    /// Takes this host's tunnels from a listener that other hosts share. Call it before `run`.
+    pub fn accept_shared_tunnels(&mut self, recipients: &TunnelRecipients) {
+        self.traversal.tunnels.share_listener(recipients);
     }
 
     /// Runs until the host has left or the director has rejected it.
@@ -169,6 +179,7 @@ impl Driver {
                 () = self.socket.wait_readable() => Input::DatagramOrTimeout,
                 () = &mut timer => Input::DatagramOrTimeout,
             };
+            let woken_at = self.clock.now();
             self.receive_datagrams();
             self.handle_input(input, wake_time);
             exit_record.has_joined |= self.state.manifest.is_some();
@@ -176,6 +187,11 @@ impl Driver {
                 self.director.close().await;
                 return exit;
             }
+            let is_long = self.clock.now() - woken_at > MAX_UNINTERRUPTED_TIME;
+            if is_long && self.socket.is_shared() {
+                tokio::task::yield_now().await;
+            }
+            self.state.core.record_busy_time(self.clock.now() - woken_at);
         }
     }
 
@@ -271,6 +287,7 @@ impl Driver {
                 state.manifests.send(manifest);
             }
             HostEvent::Frame(frame) => state.frames.send(Arc::new(frame)),
+            HostEvent::EarlyFrame { lane, frame } => state.early_frames[lane].send(Arc::new(frame)),
             HostEvent::FramePublished(frame) => state.published_frames.send(Arc::new(frame)),
             HostEvent::StageJob { input, job } => self.stages.submit_job(input, job),
             HostEvent::StillPicture { sender, track, timestamp } => {
@@ -278,7 +295,7 @@ impl Driver {
                 if let Some(track) = track.filter(|track| track.publisher == sender) {
                     let pictures = state.still_pictures.entry(track.name.clone()).or_default();
                     pictures.retain(|(other, _)| *other != timestamp);
-                    pictures.truncate(track.renditions.len());
+                    pictures.truncate(track.list_renditions().len());
                     pictures.insert(0, (timestamp, self.clock.now()));
                 }
             }

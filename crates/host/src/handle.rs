@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU64;
 
 use futures_util::{Stream, StreamExt, stream};
 use tokio::sync::broadcast::error::RecvError;
-use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use trackmesh_host_core::{HostStatus, PublishError};
 use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
@@ -16,7 +16,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::clock::Clock;
 use crate::driver::{Call, HostState};
-use crate::ingest::{LatenessStore, TrackOrderStore};
+use crate::ingest::TimelineStore;
 use crate::media_status::MediaRegistry;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,8 +43,7 @@ pub struct HostHandle {
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
     pub(crate) media: Arc<MediaRegistry>,
     pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
-    pub(crate) track_order: Arc<Mutex<TrackOrderStore>>,
-    pub(crate) lateness: Arc<LatenessStore>,
+    pub(crate) timelines: Arc<TimelineStore>,
 }
 
 impl HostHandle {
@@ -60,8 +59,7 @@ impl HostHandle {
             reader_dropped_frames: Arc::default(),
             media: Arc::default(),
             whip_state_directory: None,
-            track_order: Arc::default(),
-            lateness: Arc::default(),
+            timelines: Arc::default(),
         }
     }
 
@@ -82,7 +80,14 @@ impl HostHandle {
     }
 
     pub async fn get_status(&self) -> Result<HostStatus, HostError> {
-        self.call(|state, now| state.core.get_status(now)).await
+        self.call(|state, now| {
+            let mut status = state.core.get_status(now);
+            if let Some((manifest, name)) = state.manifest.as_ref().zip(status.name.as_ref()) {
+                status.tracks_with_source = state.publishers.list_tracks(now, manifest, name);
+            }
+            status
+        })
+        .await
     }
 
     pub async fn get_session_timestamp(&self) -> Result<SessionTimestamp, HostError> {

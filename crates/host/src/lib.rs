@@ -12,13 +12,16 @@ mod driver;
 mod exit_record;
 mod frame_reader;
 mod handle;
+mod incidents;
 mod ingest;
 pub mod instance_lock;
 mod known_replicas;
 mod media_status;
 pub mod network;
 mod output;
+mod pool;
 mod publisher;
+mod recorder;
 mod socket;
 mod stage;
 mod trace;
@@ -40,7 +43,10 @@ pub use frame_reader::FrameReader;
 pub use handle::{EditsInForce, HostError, HostHandle};
 pub use ingest::{IngestAddress, IngestListener, close_orphaned_whip_connections};
 pub use known_replicas::KnownReplicas;
+pub use pool::{PoolOptions, run_pool_machine};
 pub use publisher::Publisher;
+pub use recorder::run_recorder;
+pub use stage::StageCommand;
 pub use trace::TraceRecord;
 
 use clock::Clock;
@@ -68,17 +74,16 @@ pub struct HostOptions {
     /// The UDP addresses at which peers reach this host. If empty, they are discovered, unless
     /// `listen_address` is on loopback.
     pub advertised_addresses: Vec<SocketAddr>,
-    pub uplink_limit_bps: u64,
+    /// Without it, probes find the capacity of the uplink.
+    pub uplink_limit_bps: Option<u64>,
     /// The file to which the host appends a [`TraceRecord`] per line.
     pub trace_file: Option<PathBuf>,
-    /// The `trackmesh` executable, which runs the media stage. Without it, edited H.264 is withheld.
-    pub stage_executable: Option<PathBuf>,
+    /// Runs the media stage, as `trackmesh stage` does. Without it, edited H.264 is withheld.
+    pub stage_command: Option<StageCommand>,
     /// Where WHIP connections leave what [`close_orphaned_whip_connections`] needs after a crash.
     pub whip_state_directory: Option<PathBuf>,
-    /// Where the default mapping of encoders' streams outlasts a restart.
-    pub track_order_file: Option<PathBuf>,
-    /// Where the lateness of encoders outlasts a restart.
-    pub lateness_file: Option<PathBuf>,
+    /// Where the verified timelines of encoders outlast a restart.
+    pub timeline_file: Option<PathBuf>,
     /// Where the latest list of replicas outlasts a restart. Without it, only `invitation` counts.
     pub replica_file: Option<PathBuf>,
     /// Where the exit of this process is recorded for the next one.
@@ -97,11 +102,13 @@ impl Host {
     /// Binds the UDP socket and starts to join the session, retrying until a director answers.
     pub async fn start(options: HostOptions) -> anyhow::Result<Self> {
         let HostOptions { invitation, private_key, listen_address, uplink_limit_bps, .. } = options;
-        validate_range(
-            "uplink_limit_bps",
-            uplink_limit_bps,
-            MIN_UPLINK_LIMIT_BPS..=MAX_UPLINK_LIMIT_BPS,
-        )?;
+        if let Some(limit_bps) = uplink_limit_bps {
+            validate_range(
+                "uplink_limit_bps",
+                limit_bps,
+                MIN_UPLINK_LIMIT_BPS..=MAX_UPLINK_LIMIT_BPS,
+            )?;
+        }
         let replicas = KnownReplicas::open(&invitation, options.replica_file)?;
         let mut socket = MediaSocket::bind(listen_address)
             .with_context(|| format!("cannot listen on UDP address {listen_address}"))?;
@@ -119,11 +126,6 @@ impl Host {
                 }
             };
         let trace = options.trace_file.as_deref().map(TraceWriter::open).transpose()?;
-        let track_order = match options.track_order_file {
-            Some(path) => ingest::TrackOrderStore::open(path, &invitation.secret)?,
-            None => ingest::TrackOrderStore::default(),
-        };
-        let lateness = options.lateness_file.map(ingest::LatenessStore::open).transpose()?;
         let instance = (options.instance)
             .unwrap_or(Instance { id: InstanceId(rand::random()), history: Default::default() });
         let exit_record = ExitRecord::open(options.exit_file, instance.history);
@@ -146,13 +148,17 @@ impl Host {
             DirectorLink::start(replicas),
             trace,
             clock,
-            options.stage_executable,
+            options.stage_command,
         );
-        handle.track_order = tokio::sync::Mutex::new(track_order).into();
-        handle.lateness = lateness.unwrap_or_default().into();
+        handle.timelines =
+            options.timeline_file.map(ingest::TimelineStore::open).unwrap_or_default().into();
         handle.whip_state_directory = options.whip_state_directory.map(Into::into);
         tokio::spawn(publisher::announce_still_pictures(handle.clone()));
-        tokio::spawn(ingest::follow_manifests(handle.clone()));
+        if !listen_address.ip().is_loopback() {
+            tokio::spawn(network::report_interface_bytes(handle.clone()));
+        }
+        tokio::spawn(incidents::review_incidents(handle.clone()));
+        tokio::spawn(ingest::follow_input_confirmations(handle.clone()));
         Ok(Self { handle, task: AbortOnDropHandle::new(tokio::spawn(driver.run(exit_record))) })
     }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_support::WarningThrottle;
 use utoipa::ToSchema;
@@ -27,7 +28,7 @@ pub enum ConnectionRole {
 pub struct ConnectionStatus {
     pub id: String,
     pub role: ConnectionRole,
-    /// `http`, `whip`, `pipe`, or `udp` or `tcp` with the encoder's address.
+    /// `http`, `whip`, `pipe`, `file`, or `udp` or `tcp` with the encoder's address.
     pub transport: String,
     pub open: bool,
     /// Why the host closed the connection.
@@ -47,6 +48,11 @@ pub struct StreamStatus {
     pub passed_frames: u64,
     pub withheld_frames: u64,
     pub newest_timestamp_us: Option<SessionTimestamp>,
+    /// False if the host cannot tell how far the encoder is behind. After any `clear` on its track,
+    /// the stream is then withheld until a confirmation.
+    pub is_verified: bool,
+    #[serde(skip)]
+    pub(crate) has_new_confirmation: bool,
     /// The latest problem, such as why frames were withheld.
     pub warning: Option<String>,
     #[serde(skip)]
@@ -62,6 +68,8 @@ impl StreamStatus {
             passed_frames: 0,
             withheld_frames: 0,
             newest_timestamp_us: None,
+            is_verified: true,
+            has_new_confirmation: false,
             warning: None,
             throttle: WarningThrottle::default(),
         }
@@ -121,6 +129,21 @@ impl MediaRegistry {
         self.list_connections().into_iter().find(|status| status.id == id)?.close_request
     }
 
+    /// Confirms the encoders of `track` and of its renditions. Returns whether it has any.
+    pub fn confirm_input(&self, track: &str) -> bool {
+        let mut has_encoder = false;
+        for status in self.0.lock().iter() {
+            let ConnectionStatus { role, open, streams, .. } = &mut *status.lock();
+            for stream in streams.iter_mut().filter(|_| *open && *role == ConnectionRole::Encoder) {
+                let name = stream.track.as_ref().and_then(|name| name.split('/').next());
+                if name.is_some_and(|name| fold_name(name) == fold_name(track)) {
+                    (stream.has_new_confirmation, has_encoder) = (true, true);
+                }
+            }
+        }
+        has_encoder
+    }
+
     pub fn list_connections(&self) -> Vec<ConnectionStatus> {
         self.0.lock().iter().map(|status| status.lock().clone()).collect()
     }
@@ -152,6 +175,11 @@ impl ConnectionRecord {
     /// Records a warning about the whole connection on each of its streams.
     pub fn record_warning(&self, warning: impl Display) {
         self.0.lock().streams.iter_mut().for_each(|stream| stream.record_warning(&warning));
+    }
+
+    /// Returns true once for each stream that has been confirmed.
+    pub fn take_confirmation(&self) -> bool {
+        self.0.lock().streams.iter_mut().any(|it| std::mem::take(&mut it.has_new_confirmation))
     }
 
     pub fn update_stream(&self, stream_index: usize, update: impl FnOnce(&mut StreamStatus)) {

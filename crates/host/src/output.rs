@@ -5,11 +5,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::timeout;
 use trackmesh_host_core::DeliveredFrame;
-use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, WithholdReason};
+use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, OutputChunk, WithholdReason};
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::edit::EditSet;
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::manifest::{Bus, Track, TrackKind};
 use trackmesh_protocol::name::find_spelling;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -18,6 +18,9 @@ use crate::handle::HostHandle;
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 
 const STILL_PICTURE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A recording waits this long for a keyframe of the encoder. One from the media stage would replace
+/// the source's pictures for all subscribers.
+const SOURCE_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct SourceOutput {
     host: HostHandle,
@@ -30,6 +33,13 @@ pub struct SourceOutput {
     next_still_poll_at: MonotonicTime,
     output: MpegTsOutput,
     record: ConnectionRecord,
+    /// Present until a recording has a frame with which it can start.
+    keyframe_wait: Option<KeyframeWait>,
+}
+
+#[derive(Default)]
+struct KeyframeWait {
+    first_frame_at: Option<MonotonicTime>,
 }
 
 impl SourceOutput {
@@ -39,6 +49,24 @@ impl SourceOutput {
         host: &HostHandle,
         source: &str,
         selection: &[String],
+    ) -> Result<Self, Problem> {
+        Self::open_with_transport(host, source, selection, "http").await
+    }
+
+    /// Carries this host's own `track`, named `HOST/TRACK`, and also its frames that are overdue.
+    pub(crate) async fn open_recording(host: &HostHandle, track: &str) -> Result<Self, Problem> {
+        let (source, name) = track.split_once('/').unwrap_or_default();
+        let mut this = Self::open_with_transport(host, source, &[name.into()], "file").await?;
+        (this.reader.is_recorder, this.output.requires_all_tracks) = (true, false);
+        this.keyframe_wait = Some(KeyframeWait::default());
+        Ok(this)
+    }
+
+    async fn open_with_transport(
+        host: &HostHandle,
+        source: &str,
+        selection: &[String],
+        transport: &str,
     ) -> Result<Self, Problem> {
         let (host_id, manifest) = host.get_membership().await?;
         let source_id = manifest.find_host(&manifest.spell_host(source)).ok_or_else(|| {
@@ -55,7 +83,8 @@ impl SourceOutput {
             select_tracks(published.collect(), &Vec::from_iter(spellings))?
         };
         if tracks.is_empty() {
-            let detail = format!("this host receives no track of host={source:?}");
+            let detail =
+                format!("this host receives no track of host={source:?} on the program bus");
             return Err(Problem::new(404, "not_subscribed", detail));
         }
         let kinds: Vec<_> = tracks.iter().map(|track| track.kind).collect();
@@ -66,8 +95,10 @@ impl SourceOutput {
         let track_names: Vec<_> = tracks.iter().map(|track| track.name.clone()).collect();
         let origin = if is_local { FrameOrigin::Published } else { FrameOrigin::Subscribed };
         let track_filter = track_names.iter().cloned().collect();
-        let reader = FrameReader::open_with_origin(host, origin, track_filter).await?;
-        let record = host.media.register_connection(ConnectionRole::Output, "http".into())?;
+        let mut reader = FrameReader::open_with_origin(host, origin, track_filter).await?;
+        // ffmpeg ignores a stream that first appears at the end of a break.
+        reader.mutes_monitor_audio = true;
+        let record = host.media.register_connection(ConnectionRole::Output, transport.into())?;
         let describe =
             |track: &&Track| StreamStatus::new(track.kind, None, Some(track.name.clone()));
         record.set_streams(tracks.iter().map(describe).collect());
@@ -82,11 +113,21 @@ impl SourceOutput {
             next_still_poll_at,
             output,
             record,
+            keyframe_wait: None,
         })
     }
 
     /// Returns the next packets, or `None` once the host has stopped.
     pub async fn read_packets(&mut self) -> Option<Bytes> {
+        Some(self.read_chunk().await?.packets.into())
+    }
+
+    /// Makes the next keyframe start a segment.
+    pub(crate) fn request_segment(&mut self) {
+        self.output.is_segment_requested = true;
+    }
+
+    pub(crate) async fn read_chunk(&mut self) -> Option<OutputChunk> {
         loop {
             let frame = match timeout(IDLE_INTERVAL, self.reader.read_frame()).await {
                 Ok(frame) => Some(frame?),
@@ -97,17 +138,35 @@ impl SourceOutput {
             let Some(now) = now.or(frame.as_ref().map(|frame| frame.metadata.timestamp_us)) else {
                 continue;
             };
-            if let Some(frame) = &frame {
+            if let Some(frame) = frame.as_ref().filter(|frame| !self.precedes_start(frame)) {
                 self.write_frame(now, frame);
             }
             self.report_still_pictures(now).await;
             self.report_edits();
             self.report_removals().await;
-            let packets = self.output.take_output(now);
-            if !packets.is_empty() {
-                return Some(packets.into());
+            let chunk = self.output.take_chunk(now);
+            if !chunk.packets.is_empty() {
+                return Some(chunk);
             }
         }
+    }
+
+    /// Keeps a recording from starting with black of another size than its pictures.
+    fn precedes_start(&mut self, DeliveredFrame { metadata, kind, .. }: &DeliveredFrame) -> bool {
+        self.keyframe_wait.take_if(|_| {
+            *kind == TrackKind::Audio || metadata.keyframe || metadata.edits.removes_payload()
+        });
+        let Some(KeyframeWait { first_frame_at }) = &mut self.keyframe_wait else { return false };
+        let now = self.host.clock.now();
+        if first_frame_at.is_none() {
+            self.reader.request_source_keyframe(metadata.track.clone());
+        }
+        if now - *first_frame_at.get_or_insert(now) >= SOURCE_KEYFRAME_TIMEOUT
+            || !metadata.edits.is_empty()
+        {
+            self.reader.request_keyframe(metadata.track.clone());
+        }
+        true
     }
 
     async fn report_still_pictures(&mut self, now: SessionTimestamp) {
@@ -173,7 +232,12 @@ impl SourceOutput {
                 Err(WithholdReason::PredictedFromEdited(_) | WithholdReason::AfterBlack)
             )
         {
-            self.reader.request_keyframe(metadata.track.clone());
+            match result {
+                Err(WithholdReason::AfterBlack) if metadata.edits.is_empty() => {
+                    self.reader.request_recovery(metadata.track.clone())
+                }
+                _ => self.reader.request_keyframe(metadata.track.clone()),
+            }
         }
         self.record.update_stream(index, |stream| match result {
             Ok(codec) => {
@@ -191,7 +255,7 @@ impl SourceOutput {
 }
 
 fn is_received_by(track: &Track, host_id: HostId) -> bool {
-    track.publisher == host_id || track.subscriptions.contains_key(&host_id)
+    track.find_stated_bus(host_id) == Some(Bus::Program)
 }
 
 fn select_tracks<'a>(

@@ -7,11 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use trackmesh_host_core::{FrameAnnotations, PublishError, PublishReceipt};
+use trackmesh_host_core::{CaptureTime, FrameAnnotations, PublishError, PublishReceipt};
 use trackmesh_media::ingest::{TrackFrame, TrackTarget};
 use trackmesh_media::output::describe_format;
+use trackmesh_media::silence::SilenceDetector;
 use trackmesh_protocol::frame::PublishMetadata;
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::{find_spelling, fold_name};
+use trackmesh_protocol::stage::is_annex_b;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::backlog::SocketBacklog;
@@ -23,8 +26,6 @@ pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const STILL_PICTURE_INTERVAL: Duration = Duration::from_millis(500);
 /// An encoder's first picture stays for this long, because no interval shows its frame rate yet.
 const FIRST_PICTURE_HOLD_TIME: Duration = Duration::from_secs(60);
-/// Exceeds the keyframe interval of an encoder. A source without a keyframe in this time flags none.
-const FIRST_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 struct StreamName {
@@ -57,7 +58,7 @@ impl StreamSpelling {
             let name =
                 find_spelling(&self.requested.track, tracks.clone().map(|it| it.local_name()));
             let renditions =
-                tracks.filter(|it| it.local_name() == name).flat_map(|it| &it.renditions);
+                tracks.filter(|it| it.local_name() == name).flat_map(|it| it.list_renditions());
             let rendition = (self.requested.rendition.as_ref())
                 .map(|name| find_spelling(name, renditions.map(|it| &*it.name)).to_owned());
             self.stored = StreamName { track: name.to_owned(), rendition };
@@ -159,7 +160,7 @@ impl PublisherRegistry {
         }
     }
 
-    fn has_live_source(&self, now: MonotonicTime, track: &str) -> bool {
+    pub(crate) fn has_live_source(&self, now: MonotonicTime, track: &str) -> bool {
         let stream = StreamName { track: fold_name(track), rendition: None };
         self.registrations.get(&stream).is_some_and(|it| {
             !it.keyframe_requests.is_closed() && (it.may_pause || now < it.alive_until)
@@ -186,6 +187,21 @@ impl PublisherRegistry {
         (self.registrations.get(&stream))
             .filter(|registration| !registration.keyframe_requests.is_closed())
             .filter(|it| it.may_pause || now - it.last_frame_at < RESERVATION_TIMEOUT)
+    }
+
+    /// Returns the tracks of `host_name` that are not vacant, as `HOST/TRACK`.
+    pub fn list_tracks(
+        &self,
+        now: MonotonicTime,
+        manifest: &Manifest,
+        host_name: &str,
+    ) -> Vec<String> {
+        let host = manifest.find_host(host_name);
+        let tracks = manifest.tracks.values().filter(|track| {
+            let target = || TrackTarget { track: track.local_name().to_owned(), rendition: None };
+            Some(track.publisher) == host && !self.is_vacant(now, target())
+        });
+        tracks.map(|track| track.name.clone()).collect()
     }
 
     /// Returns whether the publisher of `target` has disconnected or stopped.
@@ -218,7 +234,8 @@ pub struct Publisher {
     keyframe_requests: watch::Receiver<()>,
     /// Those of the next frame.
     annotations: Mutex<FrameAnnotations>,
-    opened_at: MonotonicTime,
+    /// Present if silent frames may be omitted.
+    silence: Mutex<Option<SilenceDetector>>,
     backlog: Option<SocketBacklog>,
     /// That of the encoder, such as `whip`. Empty for other sources.
     protocol: String,
@@ -255,10 +272,9 @@ impl Publisher {
             keyframe_requests,
             annotations: Mutex::new(FrameAnnotations {
                 starts_connection: true,
-                awaits_first_keyframe: true,
                 ..Default::default()
             }),
-            opened_at: host.clock.now(),
+            silence: Mutex::new((!protocol.is_empty()).then(SilenceDetector::default)),
             backlog: None,
             protocol,
         })
@@ -274,6 +290,18 @@ impl Publisher {
         let next = self.annotations.get_mut();
         (next.added_delay, next.quarter_turns) = (frame.added_delay, frame.quarter_turns);
         next.is_recovery_point = frame.is_recovery_point;
+        next.capture_time =
+            if frame.is_verified { CaptureTime::Bounded } else { CaptureTime::Unverified };
+    }
+
+    /// See [`FrameAnnotations::is_opaque`].
+    pub fn declare_opaque_payloads(&mut self) {
+        self.annotations.get_mut().is_opaque = true;
+    }
+
+    /// Lets the host omit silent audio frames, as it does those of an encoder.
+    pub fn enable_silence_gate(&mut self) {
+        self.silence.get_mut().get_or_insert_default();
     }
 
     /// Makes the next frame carry `gap`.
@@ -305,11 +333,10 @@ impl Publisher {
         if let Some(format) = describe_format(payload, keyframe) {
             next.format = format;
         }
-        next.record_payload(payload);
-        next.awaits_first_keyframe &=
-            !keyframe && self.host.clock.now() - self.opened_at < FIRST_KEYFRAME_TIMEOUT;
         let follows_loss = std::mem::take(&mut next.follows_loss);
-        FrameAnnotations { follows_loss, ..next.clone() }
+        let is_silent = !is_annex_b(payload)
+            && self.silence.lock().as_mut().is_some_and(|it| it.detect_silence(payload));
+        FrameAnnotations { follows_loss, is_silent, ..next.clone() }
     }
 
     /// An error loses only this frame, unless the publisher was replaced or the host has stopped.
@@ -327,8 +354,14 @@ impl Publisher {
             return Err(self.get_close_reason());
         }
         let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
+        if metadata.timestamp_us.is_none() && !annotations.is_opaque {
+            annotations.capture_time = CaptureTime::Bounded;
+        }
         let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());
-        let may_pause = self.protocol.is_empty() && annotations.codec.is_some();
+        let may_pause = self.protocol.is_empty()
+            && metadata.keyframe
+            && !annotations.is_opaque
+            && is_annex_b(&payload);
         let result = self.host.call(move |state, now| {
             state.publishers.record_frame(now, &stream);
             if may_pause {

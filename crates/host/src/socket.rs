@@ -2,6 +2,7 @@
 
 mod reply_sources;
 mod segmentation;
+mod shared_port;
 
 use std::cell::RefCell;
 use std::io::{self, IoSliceMut};
@@ -16,6 +17,8 @@ use trackmesh_support::bind_udp_socket;
 
 use self::reply_sources::ReplySources;
 use self::segmentation::Segmentation;
+use self::shared_port::PortShare;
+pub use self::shared_port::SharedPort;
 
 /// The most that the kernel coalesces into one received message.
 const RECEIVE_SLOT_BYTES: usize = 64 << 10;
@@ -37,15 +40,32 @@ pub struct MediaSocket {
     segmentation: Segmentation,
     /// `None` if the system selects every source address.
     reply_sources: Option<Mutex<ReplySources>>,
+    /// If present, datagrams arrive through it, and `socket` only sends.
+    share: Option<PortShare>,
     pub local_address: SocketAddr,
 }
 
 impl MediaSocket {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = bind_udp_socket(address)?;
+        Self::new(bind_udp_socket(address)?)
+    }
+
+    fn new(socket: UdpSocket) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         let (local_address, segmentation) = (socket.local_addr()?, Segmentation::default());
-        Ok(Self { local_address, socket, notifier: None, state, segmentation, reply_sources: None })
+        Ok(Self {
+            local_address,
+            socket,
+            notifier: None,
+            state,
+            segmentation,
+            reply_sources: None,
+            share: None,
+        })
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.share.is_some()
     }
 
     /// Sends to each peer from the local address at which its datagrams arrive.
@@ -68,7 +88,9 @@ impl MediaSocket {
 
     /// Sets whether an arriving datagram wakes the thread and completes [`Self::wait_readable`].
     pub fn set_notifications(&mut self, enabled: bool) -> io::Result<()> {
-        if !enabled {
+        if let Some(share) = &mut self.share {
+            share.has_notifications = enabled;
+        } else if !enabled {
             self.notifier = None;
         } else if self.notifier.is_none() {
             self.notifier = Some(tokio::net::UdpSocket::from_std(self.socket.try_clone()?)?);
@@ -78,6 +100,9 @@ impl MediaSocket {
 
     /// Stays pending while notifications are disabled or the runtime is shutting down.
     pub async fn wait_readable(&self) {
+        if let Some(share) = &self.share {
+            return share.wait_readable().await;
+        }
         if let Some(notifier) = &self.notifier
             && std::future::poll_fn(|context| notifier.poll_recv_ready(context)).await.is_ok()
         {
@@ -93,17 +118,36 @@ impl MediaSocket {
         max_count: usize,
         mut handle_datagram: impl FnMut(Instant, SocketAddr, &[u8]),
     ) {
+        self.receive_messages(max_count, |received_at, message, bytes| {
+            if let Some((mut sources, local_ip)) = self.lock_reply_sources().zip(message.dst_ip) {
+                sources.record_datagram(received_at, message.addr, local_ip);
+            }
+            for datagram in bytes.chunks(message.stride.max(1)) {
+                handle_datagram(received_at, message.addr, datagram);
+            }
+        })
+    }
+
+    /// A message has one or more datagrams of one source.
+    fn receive_messages(
+        &self,
+        max_count: usize,
+        mut handle_message: impl FnMut(Instant, &RecvMeta, &[u8]),
+    ) {
+        if let Some(share) = &self.share {
+            return share.receive_messages(handle_message);
+        }
         let mut was_ready = false;
         if let Some(notifier) = &self.notifier {
             // `WouldBlock` clears the readiness, and is the only possible error.
             let _ = notifier.try_io(Interest::READABLE, || {
                 was_ready = true;
-                let is_drained = self.drain_socket(max_count, &mut handle_datagram);
+                let is_drained = self.drain_socket(max_count, &mut handle_message);
                 if is_drained { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(()) }
             });
         }
         if !was_ready {
-            self.drain_socket(max_count, handle_datagram);
+            self.drain_socket(max_count, handle_message);
         }
     }
 
@@ -111,11 +155,11 @@ impl MediaSocket {
     fn drain_socket(
         &self,
         max_count: usize,
-        mut handle_datagram: impl FnMut(Instant, SocketAddr, &[u8]),
+        mut handle_message: impl FnMut(Instant, &RecvMeta, &[u8]),
     ) -> bool {
         for _ in 0..max_count.div_ceil(BATCH_SIZE) {
             match RECEIVE_BUFFER
-                .with_borrow_mut(|buffer| self.receive_batch(buffer, &mut handle_datagram))
+                .with_borrow_mut(|buffer| self.receive_batch(buffer, &mut handle_message))
             {
                 Ok(BATCH_SIZE) => {}
                 Ok(_) => return true,
@@ -130,7 +174,7 @@ impl MediaSocket {
     fn receive_batch(
         &self,
         buffer: &mut [u8],
-        handle_datagram: &mut impl FnMut(Instant, SocketAddr, &[u8]),
+        handle_message: &mut impl FnMut(Instant, &RecvMeta, &[u8]),
     ) -> io::Result<usize> {
         let mut chunks = buffer.chunks_mut(RECEIVE_SLOT_BYTES);
         let mut slots: [_; BATCH_SIZE] =
@@ -140,15 +184,9 @@ impl MediaSocket {
         // A time read before the system call precedes the arrival if the thread is preempted in
         // between. That would lower the link's minimum delay, which rises by only 1 ms/s.
         let received_at = Instant::now();
-        for (message, slot) in messages[..count].iter().zip(&slots) {
-            let mut source = message.addr;
-            source.set_ip(source.ip().to_canonical());
-            if let Some((mut sources, local_ip)) = self.lock_reply_sources().zip(message.dst_ip) {
-                sources.record_datagram(received_at, source, local_ip);
-            }
-            for datagram in slot[..message.len].chunks(message.stride.max(1)) {
-                handle_datagram(received_at, source, datagram);
-            }
+        for (message, slot) in messages[..count].iter_mut().zip(&slots) {
+            message.addr.set_ip(message.addr.ip().to_canonical());
+            handle_message(received_at, message, &slot[..message.len]);
         }
         Ok(count)
     }
@@ -156,6 +194,7 @@ impl MediaSocket {
     /// Sends `contents` as datagrams of `segment_size` bytes. What the system refuses is lost,
     /// as on the network, so that no queue forms below the scheduler.
     pub fn send_datagrams(&self, destination: SocketAddr, contents: &[u8], segment_size: usize) {
+        self.share.iter().for_each(|share| share.record_destination(destination));
         let segment_count = self.state.max_gso_segments().min(MAX_SEND_BYTES / segment_size);
         let src_ip = self
             .lock_reply_sources()

@@ -73,12 +73,15 @@ fn expand_schedule(seed: u64, schedule: &str) -> Result<Workload> {
 }
 
 fn run_schedule(seed: u64, schedule: &str) -> Result<ScheduleResult> {
-    let workload = expand_schedule(seed, schedule)?;
-    let mut simulation = Simulation::new(&workload, None)?;
+    run_workload(&expand_schedule(seed, schedule)?)
+}
+
+fn run_workload(workload: &Workload) -> Result<ScheduleResult> {
+    let mut simulation = Simulation::new(workload, None)?;
     let recording = simulation.run_until(workload.end_us + DRAIN_US)?;
     let report = trackmesh_checker::check(&recording, &workload.criteria);
     let mut coverage = coverage::list_run_coverage(&recording, &report);
-    coverage.extend(coverage::list_schedule_coverage(&workload));
+    coverage.extend(coverage::list_schedule_coverage(workload));
     coverage.extend(simulation.list_repair_coverage());
     Ok(ScheduleResult { report, coverage })
 }

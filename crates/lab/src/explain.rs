@@ -11,10 +11,14 @@ use itertools::Itertools;
 use serde::Serialize;
 use trackmesh_protocol::ids::HostId;
 
+use self::attribution::Receipt;
 use self::trace_index::{FrameKey, TraceIndex};
 
 /// The summary of a class covers one in this many of its frames, the slowest ones.
 const TAIL_DIVISOR: usize = 100;
+
+/// The typical delay omits one in this many frames, the slowest ones.
+const ATYPICAL_DIVISOR: usize = 10;
 
 /// Selects the frames to explain.
 pub struct FrameFilter {
@@ -30,6 +34,8 @@ pub struct FrameFilter {
 #[serde(rename_all = "snake_case")]
 #[display(rename_all = "snake_case")]
 pub enum DelayCause {
+    /// From the capture until the publisher had the frame to send, mostly in its media stage.
+    Stage,
     /// Waiting for the sender's uplink, including the time to send the frame's other fragments.
     Queue,
     /// From the sender's socket to the receiver's, including queues outside the hosts.
@@ -72,9 +78,14 @@ pub struct GapExplanation {
     pub next_frame: FrameExplanation,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct ClassSummary {
     pub received_frames: usize,
+    /// The mean over the fastest 90% of the received frames.
+    pub typical_delay_ms: DelayBreakdown,
+    pub typical_hop_count: f64,
+    /// The part of the typical `Path` that even the fastest frames on the same hops took.
+    pub typical_propagation_ms: f64,
     /// The mean over the slowest 1% of the received frames.
     pub tail_delay_ms: DelayBreakdown,
 }
@@ -147,15 +158,9 @@ pub fn explain_frames(paths: &[PathBuf], filter: &FrameFilter) -> anyhow::Result
     for receipt in &receipts {
         receipts_by_class.entry(index.publications[&receipt.key].class).or_default().push(receipt);
     }
-    let classes = receipts_by_class.into_iter().map(|(class, receipts)| {
-        let tail = &receipts[..receipts.len().div_ceil(TAIL_DIVISOR)];
-        let mut tail_delay_ms = DelayBreakdown::new();
-        let hops = tail.iter().flat_map(|receipt| index.explain_receipt(receipt).hops);
-        for (cause, delay_ms) in hops.flat_map(|hop| hop.delay_ms) {
-            *tail_delay_ms.entry(cause).or_default() += delay_ms / tail.len() as f64;
-        }
-        (class, ClassSummary { received_frames: receipts.len(), tail_delay_ms })
-    });
+    let propagation_ms = index.estimate_propagation_ms();
+    let classes = (receipts_by_class.into_iter())
+        .map(|(class, receipts)| (class, summarize_class(&index, &propagation_ms, &receipts)));
 
     // All descendants of a slow hop share its delay, so each frame is listed once.
     let slowest = receipts.iter().unique_by(|receipt| receipt.key).take(filter.count);
@@ -170,6 +175,32 @@ pub fn explain_frames(paths: &[PathBuf], filter: &FrameFilter) -> anyhow::Result
         skipped_frames: longest.map(|(host, skip)| index.explain_skip(*host, skip)).collect(),
         longest_gaps: gaps.map(|receipt| index.explain_gap(receipt)).collect(),
     })
+}
+
+/// `receipts` are in order of decreasing delay.
+fn summarize_class(
+    index: &TraceIndex,
+    propagation_ms: &BTreeMap<(String, String), f64>,
+    receipts: &[&Receipt],
+) -> ClassSummary {
+    let add_hop = |breakdown: &mut DelayBreakdown, hop: &Hop, frame_count: usize| {
+        for (cause, delay_ms) in &hop.delay_ms {
+            *breakdown.entry(*cause).or_default() += delay_ms / frame_count as f64;
+        }
+    };
+    let mut summary = ClassSummary { received_frames: receipts.len(), ..ClassSummary::default() };
+    let tail = &receipts[..receipts.len().div_ceil(TAIL_DIVISOR)];
+    for hop in tail.iter().flat_map(|receipt| index.explain_receipt(receipt).hops) {
+        add_hop(&mut summary.tail_delay_ms, &hop, tail.len());
+    }
+    let typical = &receipts[receipts.len() / ATYPICAL_DIVISOR..];
+    for hop in typical.iter().flat_map(|receipt| index.explain_receipt(receipt).hops) {
+        add_hop(&mut summary.typical_delay_ms, &hop, typical.len());
+        summary.typical_hop_count += 1.0 / typical.len() as f64;
+        let hop_ms = propagation_ms.get(&(hop.sender, hop.receiver));
+        summary.typical_propagation_ms += hop_ms.unwrap_or(&0.0) / typical.len() as f64;
+    }
+    summary
 }
 
 #[cfg(test)]

@@ -167,12 +167,16 @@ pub enum Victim {
     MostBytesSent,
     MostRelayedTracks,
     Random,
+    /// With `host_share`, that share of the hosts, in descending order of their uplinks.
+    LargestUplink,
     /// The victim of the latest earlier host fault.
     Previous,
     /// The host that was the backup of most children of `Previous`.
     BackupOfPrevious,
     Replica(usize),
     Leader,
+    /// Every replica at the site of the leader.
+    LeaderSite,
     Follower,
     AllReplicas,
     /// The child of `Previous` with the most hosts below it.
@@ -184,7 +188,10 @@ pub enum Victim {
 
 impl Victim {
     pub fn is_replica(&self) -> bool {
-        matches!(self, Self::Replica(_) | Self::Leader | Self::Follower | Self::AllReplicas)
+        matches!(
+            self,
+            Self::Replica(_) | Self::Leader | Self::LeaderSite | Self::Follower | Self::AllReplicas
+        )
     }
 }
 
@@ -267,6 +274,7 @@ impl ActiveFault {
             (DirectorDelay(_), &FaultTarget::Host { host, .. }) => FaultScope::DirectorLink(host),
             (DirectorCut, &FaultTarget::Host { host, .. }) => FaultScope::ControlLink(host),
             (ReplaceProcess, &FaultTarget::Host { host, .. }) => FaultScope::Replacement(host),
+            (UplinkFactor(..1.0), &FaultTarget::Host { host, .. }) => FaultScope::UplinkDip(host),
             (StalledReader, &FaultTarget::Host { host, .. }) => FaultScope::Reader(host),
             (
                 Crash | Hang | Pause | Leave | Cut | CutOutbound | CutInbound | DropMedia,

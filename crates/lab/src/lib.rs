@@ -2,6 +2,7 @@
 
 pub mod campaign;
 pub mod cluster;
+pub mod codec_model;
 pub mod control_hosts;
 pub mod distributed;
 pub mod emulator;
@@ -16,4 +17,7 @@ mod random;
 pub mod recorder;
 pub mod scenario;
 pub mod simulator;
+pub mod test_pattern;
+#[cfg(test)]
+mod test_support;
 pub mod workload;

@@ -2,16 +2,20 @@
 //!
 //! `docs/scenarios.md` describes every parameter. The defaults are the reference load.
 
+mod clips;
+mod demand;
 mod expansion;
 mod format;
 mod generator;
 mod layouts;
+mod shard;
 mod timeline;
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use trackmesh_protocol::units::Bitrate;
 use trackmesh_support::read_text_file;
 
 pub use self::format::*;
@@ -46,10 +50,18 @@ pub const BUILT_IN_SCENARIOS: &[(&str, &str)] = embed_scenarios![
     "fleet-headroom",
     "fleet-surges",
     "fleet-replica-loss",
+    "fleet-regions",
+    "agency-peak",
     "mixed-faults",
     "disk-faults",
     "real-show",
     "real-show-wifi",
+    "real-show-small",
+    "real-show-global",
+    "bufferbloat",
+    "peering-failure",
+    "peering-failure-relays",
+    "regional-outage",
     "gallery",
     "shared-uplink",
     "uneven-uplinks",
@@ -62,6 +74,8 @@ pub struct Overrides {
     pub host_count: Option<usize>,
     /// Replaces `duration`, and scales the times of timed entries with it.
     pub duration: Option<Duration>,
+    /// Gives each host without `uplink_limit` a limit of its uplink less this.
+    pub uplink_reserve: Option<Bitrate>,
 }
 
 impl Scenario {

@@ -7,16 +7,16 @@ mod faults;
 mod group;
 mod host;
 mod replica;
+mod stage;
 mod storage;
 mod trace;
-mod uplink_measurement;
 mod world;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use trackmesh_checker::{HostIndex, Recording, TrackIndex};
 
 use self::crew::Crew;
@@ -24,7 +24,7 @@ use self::group::DirectorGroup;
 use self::host::SimulatedHost;
 use self::world::{Input, MachineIndex, World};
 use crate::fault::{ActiveFault, VictimSelector};
-use crate::workload::{Action, DRAIN_US, FrameSource, Workload};
+use crate::workload::{Action, DRAIN_US, FrameSource, Track, Workload};
 
 const SAMPLE_INTERVAL_US: i64 = 50_000;
 /// The time before the first frame in which hosts join and open their links.
@@ -55,6 +55,13 @@ pub struct Simulation<'a> {
 
 impl<'a> Simulation<'a> {
     pub fn new(workload: &'a Workload, trace_directory: Option<&Path>) -> Result<Self> {
+        if let Some(Track { name, .. }) = workload.tracks.iter().find(|track| track.clip.is_some())
+        {
+            bail!("track={name:?} has a test_pattern, which only the process engine plays");
+        }
+        if !workload.pool_machines.is_empty() {
+            bail!("only the process engine runs pool_machines");
+        }
         let max_delay_us = workload.hosts.iter().map(|host| host.director_delay_us).max();
         let start_us = -STARTUP_US - 2 * max_delay_us.unwrap_or(0);
         let mut world = World::new(workload, start_us, trace_directory)?;

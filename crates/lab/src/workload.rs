@@ -7,8 +7,10 @@
 mod edit;
 mod frames;
 mod observation;
+mod opus;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use trackmesh_checker::{Change, Criteria, HostIndex, PictureSize, SessionIndex, Subscription};
 use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
@@ -18,10 +20,12 @@ pub use self::edit::{EditAction, EditTarget, EditTracker, ScheduledEdit};
 pub use self::frames::{CapturedFrame, FrameSchedule, FrameSizes, FrameSource, TraceFrame};
 pub use self::observation::convert_verdict;
 use crate::fault::{Fault, FaultKind, Phase};
-use crate::network::NetworkConfig;
+use crate::network::{AccessLink, NetworkConfig};
+use crate::test_pattern::Clip;
 
 /// How long an engine keeps playing frames and recording after `Workload::end_us`.
 pub const DRAIN_US: i64 = 1_000_000;
+pub const CREW_SITE: usize = 0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Workload {
@@ -32,16 +36,34 @@ pub struct Workload {
     /// The measurement ends at this time.
     pub end_us: i64,
     pub replica_count: usize,
+    /// By replica index.
+    pub replica_sites: Vec<usize>,
     pub sessions: Vec<Session>,
     pub hosts: Vec<Host>,
     pub tracks: Vec<Track>,
+    pub pool_machines: Vec<PoolMachine>,
     pub network: NetworkConfig,
     /// Sorted by time.
     pub timeline: Vec<TimedAction>,
     pub criteria: Criteria,
 }
 
+#[derive(Clone, Debug, PartialEq)]
+pub struct PoolMachine {
+    pub link: AccessLink,
+    pub hang_us: Option<i64>,
+}
+
 impl Workload {
+    /// Returns the one-way delay among replicas and the crew, which have none within a site.
+    pub fn get_backbone_delay_us(&self, from_site: usize, to_site: usize) -> i64 {
+        if from_site == to_site { 0 } else { self.network.site_delays_us[from_site][to_site] }
+    }
+
+    pub fn has_distant_replicas(&self) -> bool {
+        self.replica_sites.iter().any(|site| *site != CREW_SITE)
+    }
+
     /// Returns the hosts of any session that have one of `names`.
     pub fn find_hosts(&self, names: &[String]) -> Box<[HostIndex]> {
         let hosts = (0..).zip(&self.hosts);
@@ -82,6 +104,13 @@ impl Workload {
             1 => host.name.clone(),
             _ => format!("{}.{}", self.sessions[host.session as usize].name, host.name),
         }
+    }
+
+    /// Returns whether `host` needs the codec model as its media stage.
+    pub fn needs_codec_model(&self, host: HostIndex) -> bool {
+        self.tracks
+            .iter()
+            .any(|track| track.publisher == host && track.has_pictures && track.clip.is_none())
     }
 
     /// Returns the index of the first control host.
@@ -161,7 +190,18 @@ pub struct Track {
     pub renditions: Vec<Rendition>,
     /// Of the first `renditions`.
     pub rendition_sizes: Vec<PictureSize>,
+    /// Whether the host takes the frames for H.264, rather than for opaque payloads.
+    pub has_pictures: bool,
+    /// Without it, pictures are those of [`crate::codec_model`].
+    pub clip: Option<Arc<Clip>>,
     pub schedule: FrameSchedule,
+}
+
+impl Track {
+    /// Returns the index in `clip` of the frame with the number `frame`.
+    pub fn get_clip_index(&self, clip: &Clip, frame: u32) -> usize {
+        (self.schedule.phase + frame) as usize % clip.frames.len()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -9,6 +9,7 @@ mod decoding_tests;
 pub mod ingest;
 pub mod mpegts;
 pub mod output;
+pub mod silence;
 pub mod synthetic;
 #[cfg(test)]
 mod test_frames;

@@ -79,6 +79,7 @@ pub fn build_metadata(timestamp_us: SessionTimestamp) -> FrameMetadata {
         edits: Default::default(),
         rendition: 0,
         gap: false,
+        silent: false,
         delay_us: 0,
     }
 }

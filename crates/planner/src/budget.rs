@@ -7,8 +7,6 @@ use trackmesh_protocol::route::estimate_signaling_bps;
 pub const MAX_BITRATE_BPS: u64 = 1 << 40;
 /// Hosts admit repairs up to 97% of the uplink estimate and spend 1.5% on feedback.
 const BUDGET_PERMILLE: u64 = 955;
-/// The estimate of a congested uplink fluctuates, so its budget stays further below its ceiling.
-const CONGESTED_BUDGET_PERMILLE: u64 = 920;
 
 pub fn get_uplink_bps(measurement: &HostMeasurement) -> u64 {
     measurement.uplink_estimate_bps.min(measurement.uplink_limit_bps).min(MAX_BITRATE_BPS)
@@ -21,7 +19,5 @@ pub fn is_congested(measurement: &HostMeasurement) -> bool {
 /// Returns the bitrate up to which the planner adds load to the host.
 pub fn compute_budget_bps(measurement: &HostMeasurement) -> u64 {
     let uplink_bps = get_uplink_bps(measurement);
-    let permille =
-        if is_congested(measurement) { CONGESTED_BUDGET_PERMILLE } else { BUDGET_PERMILLE };
-    (uplink_bps * permille / 1000).min(uplink_bps - estimate_signaling_bps(uplink_bps))
+    (uplink_bps * BUDGET_PERMILLE / 1000).min(uplink_bps - estimate_signaling_bps(uplink_bps))
 }

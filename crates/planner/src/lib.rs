@@ -7,6 +7,7 @@ mod host_load;
 mod planning;
 mod renditions;
 mod validation;
+mod weak_publishers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,11 +20,11 @@ use trackmesh_protocol::plan::{Degradation, DegradationState, Plan};
 
 pub use host_load::{HostLoad, compute_host_loads};
 pub use planning::plan_session;
-pub use renditions::list_usable_renditions;
+pub use renditions::{list_usable_renditions, select_target_rendition};
 pub use validation::{PlanViolation, validate_delta};
 
 /// Upper bound on the planner runs of one preview.
-const MAX_PREVIEW_STAGES: usize = 32;
+const MAX_PREVIEW_STAGES: usize = 60;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PlanInput<'a> {
@@ -44,15 +45,16 @@ impl PlanInput<'_> {
         self.cancellation.is_some_and(|flag| flag.load(Ordering::Relaxed))
     }
 
-    /// See [`list_usable_renditions`]. The list is empty only if the manifest lacks the track.
+    /// See [`list_usable_renditions`].
     fn list_renditions(&self, id: TrackId) -> Vec<(StreamId, u64)> {
-        self.manifest.tracks.get(&id).map_or_else(Vec::new, |track| {
-            list_usable_renditions(
-                id,
-                track,
-                self.measurements.get(&track.publisher).map(|host| &**host),
-            )
-        })
+        let track = self.manifest.tracks.get(&id);
+        let publisher = track.and_then(|track| self.measurements.get(&track.publisher));
+        list_usable_renditions(self.manifest, self.plan, id, publisher.map(|host| &**host))
+    }
+
+    /// See [`select_target_rendition`].
+    fn select_target(&self, track: TrackId, host: HostId) -> u8 {
+        select_target_rendition(self.manifest, self.measurements, track, host)
     }
 
     /// Returns whether `host` has a subscription to `track` that the plan predates or has only staged.

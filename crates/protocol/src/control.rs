@@ -6,6 +6,9 @@
 //! A replica forwards a host's reports to the leader without acknowledging them. The host
 //! therefore repeats each until its effect is committed, or until `ReportRequested` for the
 //! state that the leader keeps in memory only.
+//!
+//! Every version keeps the first two fields of `Hello`, and `Rejected(Unavailable)`. With those a
+//! replica tells a host of another version so.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -15,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::edit::{AppliedEdit, Edit, Verdict};
 use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
+use crate::incident::IncidentUpdate;
 use crate::keys::{PublicKey, Secret};
 use crate::manifest::{Manifest, Track, TrackKind};
 use crate::measurement::HostMeasurement;
@@ -25,9 +29,23 @@ use crate::route::Route;
 use crate::time::{MonotonicTime, SessionTimestamp};
 
 /// The path contains the version of this protocol.
-pub const CONTROL_PATH: &str = "/v5/control";
+pub const CONTROL_PATH: &str = "/v6/control";
+pub const CONTROL_VERSION: u32 = 6;
+/// In the response to a control connection, if the replica is ready and has a leader, and some
+/// replica is at another site. The host then looks for the nearest.
+pub const SEVERAL_SITES_HEADER: &str = "trackmesh-several-sites";
+/// Round trips that differ by at most this count as equal, as they do within one site.
+pub const MAX_LOCAL_ROUND_TRIP: std::time::Duration = std::time::Duration::from_millis(10);
+/// A host sends it as the query parameter `release` of [`CONTROL_PATH`].
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// Names a release to people. Hosts before 0.3.0 state none.
+pub fn describe_release(release: Option<&str>, control_version: u32) -> String {
+    format!("{} (control protocol {control_version})", release.unwrap_or("before 0.3.0"))
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most messages are measurements")]
 pub enum HostMessage {
     Hello(Box<Hello>),
     /// Sent about once a second; the connected replica answers with `Pong`, leader or not.
@@ -104,7 +122,7 @@ pub struct RetainedState {
     /// The host's tracks in its last manifest that are not in `tracks`.
     #[serde(default)]
     pub unedited_tracks: Vec<String>,
-    /// That of the snapshot that followed the host's last join.
+    /// Only log entries of earlier releases set it.
     #[serde(default)]
     pub has_running_predecessor: bool,
     /// Those of the incarnation of `checkpoint`, which has ended.
@@ -217,6 +235,7 @@ pub struct FinalTimestamps {
 
 /// A message for the leader.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "most reports are measurements")]
 pub enum HostReport {
     /// Replaces the host's previous measurement. Sent every few seconds, and at once when
     /// reachability or the uplink estimate changes.
@@ -234,6 +253,8 @@ pub enum HostReport {
     Left(FinalTimestamps),
     /// Repeated with each periodic measurement once any incarnation has ended.
     FencesApplied(FenceConfirmation),
+    /// The earliest updates that no `DirectorMessage::IncidentsSaved` covers, in order.
+    Incidents(Vec<IncidentUpdate>),
 }
 
 /// Asks a subscriber what it saw of an edit whose publisher does not answer.
@@ -298,6 +319,10 @@ pub enum DirectorMessage {
     /// After the first updates of a direct connection, and whenever the membership changes.
     Replicas(ReplicaList),
     HeldPictureEdits(Vec<HeldPictureEdit>),
+    /// The incarnation's incident updates up to this sequence are committed.
+    IncidentsSaved {
+        through: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -319,6 +344,15 @@ pub enum Rejection {
     Superseded(Incarnation),
 }
 
+impl Rejection {
+    /// The reason of `Unauthorized` when the invitation is bound to other credentials.
+    pub const KEY_MISMATCH_REASON: &str = "the invitation was already used with another host key";
+
+    pub fn is_key_mismatch(&self) -> bool {
+        matches!(self, Self::Unauthorized(reason) if reason == Self::KEY_MISMATCH_REASON)
+    }
+}
+
 /// The committed state of a session that concerns one host.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HostSnapshot {
@@ -331,17 +365,18 @@ pub struct HostSnapshot {
     /// This host, and each joined host to which it may link.
     pub peers: BTreeMap<HostId, Peer>,
     /// The other joined hosts.
-    pub hidden_peers: Vec<HostId>,
+    pub hidden_peers: BTreeMap<HostId, PublicKey>,
     /// The latest incarnation of each host that has ended. The receiver publishes under the one
     /// after its own entry, which is later than that of its `Welcome` after a renewal.
     pub ended_incarnations: BTreeMap<HostId, Incarnation>,
     /// The current routes of the streams that this host publishes.
     pub routes: Vec<Arc<Route>>,
     /// The edits of this host's tracks that are pending or in force, in order of ID. An edit
-    /// and the `clear` that ends it are omitted together, some time after the clear's target.
+    /// and the `clear` that ends it are omitted together, some time after the clear's target,
+    /// except for the last such pair of each track that hid content.
     pub edits: Vec<Edit>,
-    /// Whether another process of this host may still run.
-    pub has_running_predecessor: bool,
+    /// By kind, when a change last removed a track of this host while an edit hid its content.
+    pub hidden_until: BTreeMap<TrackKind, SessionTimestamp>,
 }
 
 /// How to reach and authenticate a joined host.
@@ -376,5 +411,7 @@ pub enum SessionUpdate {
     /// keeps its own, because another connection may have delivered the first ones.
     EditsChanged(Vec<(u64, Edit)>),
     /// Replaces `PeerChanged` for a joined host to which the receiver may not link.
-    HiddenPeerChanged { host: HostId, ended_incarnation: Incarnation },
+    HiddenPeerChanged { host: HostId, public_key: PublicKey, ended_incarnation: Incarnation },
+    /// The arguments of [`Manifest::set_pool_relay`]. Sent to all hosts.
+    PoolRelayChanged { host: HostId, name: Option<String> },
 }

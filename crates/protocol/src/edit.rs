@@ -39,10 +39,9 @@ fn deserialize_no_fields<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(
 }
 
 impl EditOperation {
-    /// Returns whether this is a `clear` of anything but a `gain`. `get_operation` looks up the edit that it ends.
-    pub fn is_revealing(&self, get_operation: impl FnOnce(EditId) -> Option<Self>) -> bool {
-        let Self::Clear { edit_id } = *self else { return false };
-        !matches!(get_operation(edit_id), Some(Self::Gain { .. }))
+    /// Returns whether the operation keeps content from leaving the publisher.
+    pub fn hides_content(&self) -> bool {
+        matches!(self, Self::Mask(_) | Self::Crop(_) | Self::Blank | Self::Mute)
     }
 
     /// Returns whether the publisher sends the affected frames without their payload.
@@ -88,6 +87,10 @@ pub struct Edit {
     pub target: Option<SessionTimestamp>,
     pub operation: EditOperation,
     pub verdict: Verdict,
+    /// For a `clear` that names no frame timestamp: the time of its request plus any offset. The
+    /// publisher adds the delay of the track's input, and no verdict has an earlier target.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_target: Option<SessionTimestamp>,
 }
 
 /// The outcome of an edit command. Every value but `Pending` is final.

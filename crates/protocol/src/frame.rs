@@ -43,6 +43,10 @@ pub struct FrameMetadata {
     pub rendition: u8,
     /// True if the frame before this one was not delivered.
     pub gap: bool,
+    /// True for audio that holds only silence or background noise. The publisher may omit the frames of
+    /// the next 200 ms, which is no `gap`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub silent: bool,
     /// The host's estimate of the time from capture to delivery.
     pub delay_us: u32,
 }

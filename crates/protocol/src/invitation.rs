@@ -32,6 +32,15 @@ pub enum InvitationError {
 }
 
 impl Invitation {
+    /// Creates the credential of the pool machine `name`, which names no session.
+    pub fn for_pool_machine(director_urls: Vec<String>, name: String, secret: Secret) -> Self {
+        Self { director_urls, session: String::new(), host: name, secret }
+    }
+
+    pub fn is_for_pool_machine(&self) -> bool {
+        self.session.is_empty()
+    }
+
     /// Uses `urls`, unless it is empty. A URL without a key pin gets that of the invitation.
     pub fn override_director_urls(&mut self, urls: &[String]) {
         if urls.is_empty() {

@@ -3,10 +3,27 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use xeddsa::{Sign, Verify, xed25519};
 
-/// The static key that authenticates a host's links.
+/// The static key that authenticates a host's links and tracks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PublicKey(pub [u8; 32]);
+
+impl PublicKey {
+    pub fn verify_signature(&self, message: &[u8], signature: &Signature) -> bool {
+        xed25519::PublicKey(self.0).verify(message, &signature.0).is_ok()
+    }
+}
+
+/// An XEdDSA signature (signal.org/docs/specifications/xeddsa), which an X25519 key verifies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(#[serde(with = "serde_bytes")] pub [u8; 64]);
+
+impl Default for Signature {
+    fn default() -> Self {
+        Self([0; 64])
+    }
+}
 
 impl fmt::Debug for PublicKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -22,6 +39,10 @@ impl PrivateKey {
     pub fn derive_public_key(&self) -> PublicKey {
         let secret = x25519_dalek::StaticSecret::from(self.0);
         PublicKey(x25519_dalek::PublicKey::from(&secret).to_bytes())
+    }
+
+    pub fn sign_message(&self, message: &[u8], random: &mut impl rand::CryptoRng) -> Signature {
+        Signature(xed25519::PrivateKey(self.0).sign(message, random))
     }
 
     /// Returns an HMAC key that only the holders of this key and of `peer_key` can derive.

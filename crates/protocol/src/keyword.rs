@@ -5,7 +5,7 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 
 /// The fields of an internally tagged enum whose values are keywords.
-const KEYWORD_FIELDS: [&str; 4] = ["op", "type", "kind", "role"];
+const KEYWORD_FIELDS: [&str; 6] = ["op", "type", "kind", "role", "quality", "bus"];
 
 /// Deserializes an enum or a list of them, ignoring the letter case and padding of keywords.
 pub fn deserialize_keyword<'de, D: Deserializer<'de>, T: DeserializeOwned>(

@@ -1,7 +1,13 @@
 //! How a host composes its broadcast from tracks.
 
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 use utoipa::ToSchema;
+
+use crate::stage::PictureSize;
+
+const DEFAULT_CANVAS_SIZE: PictureSize = PictureSize { width: 1920, height: 1080 };
 
 /// A rectangle in fractions of a picture, from its top left corner.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -11,6 +17,12 @@ pub struct Region {
     pub y: f64,
     pub width: f64,
     pub height: f64,
+}
+
+impl Region {
+    pub fn get_area(&self) -> f64 {
+        self.width * self.height
+    }
 }
 
 impl Default for Region {
@@ -28,6 +40,54 @@ pub struct Layout {
     pub slots: Vec<Slot>,
     /// `#rrggbb`; transparent if absent.
     pub background: Option<String>,
+    /// The size of the composed picture; 1920x1080 if absent. Also read from text such as "1280x720".
+    // The wire form can omit only the last field. Stored digests of requests depend on that form.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_canvas_size")]
+    pub canvas_size: Option<PictureSize>,
+}
+
+impl Layout {
+    pub fn get_canvas_size(&self) -> PictureSize {
+        self.canvas_size.unwrap_or(DEFAULT_CANVAS_SIZE)
+    }
+
+    /// Returns the canvas pixels of the largest slot that draws `track`.
+    pub fn find_slot_area(&self, track: &str) -> Option<f64> {
+        self.iter_slot_areas(track).map(|(_, area)| area).reduce(f64::max)
+    }
+
+    /// Returns the pixels that the uncropped pictures of `track` need so that no slot enlarges them,
+    /// whatever their aspect ratio.
+    /// `crop_share` is the share of the picture that the track's `crop` edits leave.
+    pub fn find_source_area(&self, track: &str, crop_share: f64) -> Option<f64> {
+        let get_share = |slot: &Slot| slot.crop.unwrap_or_default().get_area().min(crop_share);
+        self.iter_slot_areas(track).map(|(slot, area)| area / get_share(slot)).reduce(f64::max)
+    }
+
+    fn iter_slot_areas(&self, track: &str) -> impl Iterator<Item = (&Slot, f64)> {
+        let PictureSize { width, height } = self.get_canvas_size();
+        let canvas_area = f64::from(width) * f64::from(height);
+        let slots = self.slots.iter().filter(move |slot| slot.source.as_deref() == Some(track));
+        slots.map(move |slot| (slot, slot.region.get_area() * canvas_area))
+    }
+}
+
+/// Reads a size, or text such as "1280x720".
+pub fn deserialize_canvas_size<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<PictureSize>, D::Error> {
+    match Value::deserialize(deserializer)? {
+        Value::String(text) => parse_size("canvas_size", &text).map(Some).map_err(D::Error::custom),
+        value => serde_json::from_value(value).map_err(D::Error::custom),
+    }
+}
+
+/// Parses `WIDTHxHEIGHT`. The error names `parameter`.
+pub fn parse_size(parameter: &str, text: &str) -> Result<PictureSize, String> {
+    let size = text.split_once(['x', 'X', '×']).and_then(|(width, height)| {
+        Some(PictureSize { width: width.trim().parse().ok()?, height: height.trim().parse().ok()? })
+    });
+    size.ok_or_else(|| format!("{parameter}={text:?} must be in pixels, such as \"640x360\""))
 }
 
 /// One picture of a layout.

@@ -9,6 +9,7 @@ pub mod frame;
 #[cfg(feature = "axum")]
 pub mod http;
 pub mod ids;
+pub mod incident;
 pub mod invitation;
 pub mod keys;
 pub mod keyword;

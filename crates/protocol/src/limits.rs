@@ -4,14 +4,24 @@ use std::time::Duration;
 
 /// A frame older than this, measured from capture, is neither forwarded nor delivered.
 pub const DELIVERY_DEADLINE: Duration = Duration::from_millis(400);
+/// How far a published frame's timestamp may be ahead of the session clock. The host holds the frame.
+pub const MAX_TIMESTAMP_LEAD: Duration = Duration::from_secs(2);
+/// How long before its timestamp a frame may reach a peer or a local reader. Only one that precedes
+/// a due frame in decode order does so at all.
+pub const MAX_SENT_FRAME_LEAD: Duration = Duration::from_millis(500);
 
-/// Hosts in one session, relay nodes included. A route indexes its nodes with `u8`.
+/// Hosts in one session, relay nodes included. A route indexes them and the pool relays with `u8`.
 pub const MAX_HOSTS_PER_SESSION: usize = 250;
+pub const MAX_POOL_RELAYS_PER_SESSION: usize = 4;
+/// The uplink limit of a pool machine, which gives each of its sessions at least the lower bound.
+pub const POOL_UPLINK_RANGE_BPS: std::ops::RangeInclusive<u64> = 2_000_000..=100_000_000_000;
 pub const MAX_TRACKS_PER_HOST: usize = 64;
 /// Lower renditions of one track, not counting the full-quality encoding.
 pub const MAX_RENDITIONS_PER_TRACK: usize = 3;
 /// The width and the height of a rendition's size.
 pub const RENDITION_PIXEL_RANGE: std::ops::RangeInclusive<u32> = 16..=3840;
+/// The width and the height of a layout's canvas.
+pub const CANVAS_PIXEL_RANGE: std::ops::RangeInclusive<u32> = 16..=8192;
 /// Edits of one track that are pending, scheduled or applied and not yet cleared. A `blank`, a
 /// `mute` and a `clear` are admitted beyond it.
 pub const MAX_EDITS_PER_TRACK: usize = 32_768;
@@ -33,3 +43,8 @@ pub const MAX_FRAME_METADATA_BYTES: usize = 128 << 10;
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// Exceeds the export of a manifest at the limits, whose table headers repeat the names.
 pub const MAX_SHOW_FILE_BYTES: usize = 512 << 20;
+
+/// Returns the number of sessions that a pool machine with `uplink_limit_bps` serves at most.
+pub fn compute_max_pool_sessions(uplink_limit_bps: u64) -> usize {
+    (uplink_limit_bps / POOL_UPLINK_RANGE_BPS.start()).min(1000) as usize
+}

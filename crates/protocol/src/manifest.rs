@@ -1,10 +1,20 @@
 //! The versioned description of a session: hosts, tracks, subscriptions, layouts and scenes.
 
+mod breaks;
+mod pool;
+mod recording;
+mod subscription;
+
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::breaks::Breaks;
+pub use self::pool::POOL_RELAY_PREFIX;
+pub(crate) use self::subscription::serialize_subscribe;
+pub use self::subscription::{Bus, Quality, SceneSubscription, Subscription};
 use crate::ids::{HostId, TrackId};
 use crate::layout::Layout;
 use crate::stage::PictureSize;
@@ -23,6 +33,9 @@ pub struct Manifest {
     /// `None` if a release before 0.2.0 saved this version. Use [`Self::list_hosts_on_scene`].
     #[serde(default)]
     pub hosts_on_scene: Option<BTreeSet<HostId>>,
+    // The wire form can omit only the last field.
+    #[serde(default, skip_serializing_if = "Breaks::is_empty")]
+    pub breaks: Breaks,
 }
 
 impl Manifest {
@@ -55,6 +68,16 @@ impl Manifest {
         hosts_on_scene
     }
 
+    /// As [`Track::find_stated_bus`], but a break puts its host's audio on every monitor bus.
+    pub fn find_bus(&self, track: &Track, host: HostId) -> Option<Bus> {
+        let is_in_break = track.kind == TrackKind::Audio && self.breaks.contains(track.publisher);
+        track.find_stated_bus(host).map(|bus| if is_in_break { Bus::Monitor } else { bus })
+    }
+
+    pub fn is_monitor(&self, host: HostId) -> bool {
+        self.hosts.get(&host).is_some_and(|host| host.role == HostRole::Monitor)
+    }
+
     pub fn find_host(&self, name: &str) -> Option<HostId> {
         self.hosts.iter().find(|(_, host)| host.name == name).map(|(id, _)| *id)
     }
@@ -75,6 +98,9 @@ pub struct Host {
     /// The uplink limit that the crew has stated. Only dry runs use it.
     #[serde(default)]
     pub uplink_bps: Option<u64>,
+    /// While the host is to record its tracks, the manifest version that started that.
+    #[serde(default)]
+    pub take_number: Option<u64>,
 }
 
 impl Host {
@@ -89,11 +115,13 @@ impl Host {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HostRole {
-    /// Publishes, subscribes, and forwards only the tracks to which it subscribes.
+    /// Publishes, subscribes, and may forward any track.
     #[default]
     Performer,
     /// Run by the agency. May forward any track, and neither publishes nor subscribes.
     Relay,
+    /// Shows the session to the crew. Receives every track on spare capacity, and sends none.
+    Monitor,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,12 +132,45 @@ pub struct Track {
     pub kind: TrackKind,
     /// Mean payload bitrate of the full-quality encoding.
     pub bitrate_bps: u64,
-    /// Lower encodings, in order of decreasing bitrate.
+    /// The declared lower encodings, in order of decreasing bitrate. See [`Self::list_renditions`].
     pub renditions: Vec<Rendition>,
     pub subscriptions: BTreeMap<HostId, Subscription>,
+    #[serde(default)]
+    pub input: TrackInput,
+}
+
+/// What the crew has stated about the input of a track.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrackInput {
+    /// Bounds the time from capture to the host, for input that states no capture times.
+    pub max_delay_ms: u64,
+    /// Counts the `confirm_input` operations.
+    pub confirmation_count: u64,
+}
+
+impl Default for TrackInput {
+    fn default() -> Self {
+        Self { max_delay_ms: get_default_input_delay_ms(), confirmation_count: 0 }
+    }
+}
+
+/// Exceeds the delay of x264 with its default options, and that of a camera before it.
+pub fn get_default_input_delay_ms() -> u64 {
+    3_000
 }
 
 impl Track {
+    /// See [`list_lower_renditions`].
+    pub fn list_renditions(&self) -> &[Rendition] {
+        list_lower_renditions(self.kind, self.bitrate_bps, &self.renditions)
+    }
+
+    /// Returns the bus of `host` outside breaks, if that publishes or subscribes to the track.
+    pub fn find_stated_bus(&self, host: HostId) -> Option<Bus> {
+        let own_bus = (host == self.publisher).then_some(Bus::Program);
+        own_bus.or(self.subscriptions.get(&host).map(|subscription| subscription.bus))
+    }
+
     /// Returns the name without its `HOST/` prefix.
     pub fn local_name(&self) -> &str {
         self.name.split_once('/').map_or(&self.name, |(_, local_name)| local_name)
@@ -135,6 +196,25 @@ pub struct Rendition {
     pub size: Option<PictureSize>,
 }
 
+static DEFAULT_RENDITIONS: LazyLock<[Rendition; 3]> = LazyLock::new(|| {
+    [("720p", 2_000_000), ("360p", 800_000), ("180p", 300_000)]
+        .map(|(name, bitrate_bps)| Rendition { name: name.to_owned(), bitrate_bps, size: None })
+});
+
+/// Lists the encodings of a track below its source: the `declared` ones, or else the defaults below
+/// `bitrate_bps`. The element at index `i` is rendition `i + 1`, as rendition 0 is the source.
+pub fn list_lower_renditions(
+    kind: TrackKind,
+    bitrate_bps: u64,
+    declared: &[Rendition],
+) -> &[Rendition] {
+    if kind == TrackKind::Audio || !declared.is_empty() {
+        return declared;
+    }
+    let first_index = DEFAULT_RENDITIONS.partition_point(|entry| entry.bitrate_bps >= bitrate_bps);
+    &DEFAULT_RENDITIONS[first_index..]
+}
+
 impl Rendition {
     pub fn get_max_size(&self) -> PictureSize {
         let (width, height) = match self.bitrate_bps {
@@ -144,16 +224,6 @@ impl Rendition {
         };
         self.size.unwrap_or(PictureSize { width, height })
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Subscription {
-    /// Under overload, lower values are downgraded and shed first. Audio outranks all video.
-    pub priority: i32,
-    /// Delivered but not mixed, so that a cut to the track needs no keyframe.
-    pub standby: bool,
-    /// The manifest version that added the subscription.
-    pub since_version: u64,
 }
 
 /// Subscriptions and layouts that one operation puts into effect together.
@@ -168,18 +238,7 @@ pub struct Scene {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SceneHost {
-    /// Replaces all subscriptions of the host.
+    /// Replaces the host's subscriptions on the program bus, and those that it names.
     pub subscriptions: Vec<SceneSubscription>,
     pub layout: Layout,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct SceneSubscription {
-    /// `HOST/TRACK`.
-    pub track: String,
-    #[serde(default)]
-    pub priority: i32,
-    #[serde(default)]
-    pub standby: bool,
 }

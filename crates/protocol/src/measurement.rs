@@ -36,7 +36,8 @@ pub struct HostMeasurement {
     /// The part of `downlink_estimate_bps` that must stay free of video, to end or avoid an overload.
     #[serde(default)]
     pub downlink_reserve_bps: u64,
-    /// The host's streams for which this incarnation has been given a frame.
+    /// The host's streams for which this incarnation has been given a frame, and the renditions that
+    /// its media stage can produce.
     #[serde(default, with = "entry_list")]
     pub encoders: BTreeMap<StreamId, EncoderState>,
     /// Why the host refused input that belongs to no stream, unless an encoder has started since.
@@ -45,6 +46,15 @@ pub struct HostMeasurement {
     /// By sender, for the links that have lost a packet in the last 10 to 20 s.
     #[serde(default)]
     pub inbound_losses: BTreeMap<HostId, PacketLoss>,
+    /// For each video track that is sending, why the media stage cannot produce its renditions.
+    #[serde(default)]
+    pub stage_errors: Vec<(TrackId, String)>,
+    /// The payload bitrate to plan for each stream whose encoder has exceeded the declared one.
+    #[serde(default, with = "entry_list")]
+    pub raised_bitrates_bps: BTreeMap<StreamId, u64>,
+    /// The share of the picture that lasting `crop` edits leave.
+    #[serde(default)]
+    pub crop_percents: Vec<(TrackId, u8)>,
 }
 
 impl HostMeasurement {
@@ -119,13 +129,16 @@ mod entry_list {
 
     use super::*;
 
-    type Encoders = BTreeMap<StreamId, EncoderState>;
-
-    pub fn serialize<S: Serializer>(map: &Encoders, serializer: S) -> Result<S::Ok, S::Error> {
+    pub fn serialize<S: Serializer, V: Serialize>(
+        map: &BTreeMap<StreamId, V>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(map)
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Encoders, D::Error> {
-        Vec::deserialize(deserializer).map(Encoders::from_iter)
+    pub fn deserialize<'de, D: Deserializer<'de>, V: Deserialize<'de>>(
+        deserializer: D,
+    ) -> Result<BTreeMap<StreamId, V>, D::Error> {
+        Vec::deserialize(deserializer).map(BTreeMap::from_iter)
     }
 }

@@ -197,7 +197,7 @@ impl Manifest {
     }
 
     fn list_host_names(&self) -> impl Iterator<Item = &String> {
-        self.hosts.values().map(|host| &host.name)
+        self.iter_crew_hosts().map(|(_, host)| &host.name)
     }
 }
 
@@ -275,13 +275,21 @@ impl NameIndex {
             | Operation::LeaveScene { host } => {
                 self.resolve_host(host);
             }
+            Operation::StartBreak { host } | Operation::EndBreak { host } => {
+                host.iter_mut().for_each(|host| self.resolve_host(host));
+            }
             Operation::AddTrack { track, renditions, .. }
             | Operation::UpdateTrack { track, renditions, .. } => {
                 self.resolve_track(track);
                 self.tracks.declare_name("track", &mut track.clone())?;
                 validate_distinct_names("renditions", renditions.iter().map(|entry| &entry.name))?;
             }
-            Operation::RemoveTrack { track } => self.resolve_track(track),
+            Operation::StartRecording { host } | Operation::StopRecording { host } => {
+                host.iter_mut().for_each(|host| self.resolve_host(host));
+            }
+            Operation::SetInputDelay { track, .. }
+            | Operation::ConfirmInput { track }
+            | Operation::RemoveTrack { track } => self.resolve_track(track),
             Operation::Subscribe { host, track, .. } | Operation::Unsubscribe { host, track } => {
                 self.resolve_host(host);
                 self.resolve_track(track);

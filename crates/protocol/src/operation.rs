@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 pub use self::bounds::{validate_change_cost, validate_operation_sizes, validate_total_size};
 use crate::layout::Layout;
-use crate::manifest::{HostRole, Rendition, Scene, TrackKind};
+use crate::manifest::{Bus, HostRole, Quality, Rendition, Scene, TrackKind};
 
 /// One step of an atomic change. `track` is always a full name, `HOST/TRACK`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -31,6 +31,17 @@ pub enum Operation {
         #[serde(default)]
         uplink_bps: Option<u64>,
     },
+    /// Makes `host` write its own tracks to files on its machine. A running recording continues.
+    StartRecording {
+        /// If absent, each host that has video, or audio that a broadcast uses.
+        #[serde(default)]
+        host: Option<String>,
+    },
+    StopRecording {
+        /// If absent, all hosts.
+        #[serde(default)]
+        host: Option<String>,
+    },
     /// Also removes the host's tracks and subscriptions, and revokes its invitation.
     RemoveHost {
         host: String,
@@ -49,11 +60,21 @@ pub enum Operation {
         #[serde(default)]
         renditions: Vec<Rendition>,
     },
+    /// Sets by how much a `clear` is postponed while the track's input states no capture times.
+    SetInputDelay {
+        track: String,
+        max_input_delay_ms: u64,
+    },
+    /// States that the encoder that now sends the track is at most `max_input_delay_ms` behind.
+    ConfirmInput {
+        track: String,
+    },
     /// Also removes the track's subscriptions and empties the slots that show it.
     RemoveTrack {
         track: String,
     },
-    /// Adds the subscription, or replaces its `priority` and `standby`.
+    /// Adds the subscription, or replaces its `priority`, `standby` and `quality`.
+    #[serde(serialize_with = "crate::manifest::serialize_subscribe")]
     Subscribe {
         host: String,
         track: String,
@@ -61,6 +82,11 @@ pub enum Operation {
         priority: i32,
         #[serde(default)]
         standby: bool,
+        #[serde(default)]
+        quality: Quality,
+        /// If absent, an existing subscription keeps its bus, and a new one gets `program`.
+        #[serde(default)]
+        bus: Option<Bus>,
     },
     Unsubscribe {
         host: String,
@@ -84,5 +110,17 @@ pub enum Operation {
     /// Records that the host no longer shows a scene. Its subscriptions and layout stay.
     LeaveScene {
         host: String,
+    },
+    /// Takes the audio of `host` off all broadcasts, while its subscribers still hear it.
+    StartBreak {
+        /// If absent, all hosts, including those that are added during the break.
+        #[serde(default)]
+        host: Option<String>,
+    },
+    /// Returns audio to the broadcasts, as late as a `clear` would.
+    EndBreak {
+        /// If absent, all hosts.
+        #[serde(default)]
+        host: Option<String>,
     },
 }

@@ -21,7 +21,7 @@ pub struct Plan {
     pub manifest_version: u64,
     pub streams: BTreeMap<StreamId, StreamRoutes>,
     /// Sorted by track and host. Lists every subscription that is not served, protected and at
-    /// full quality.
+    /// its target rendition.
     pub degradations: Vec<Degradation>,
     pub next_route_id: RouteId,
 }
@@ -49,9 +49,34 @@ pub struct Degradation {
     /// Whether a host's failure or return stopped the subscription, which has not been served since.
     #[serde(default)]
     pub awaits_resumption: bool,
+    /// Whether an inactive subscription may need a new plan once both of its hosts are up.
+    #[serde(default)]
+    pub may_lack_capacity: bool,
+    /// How many runs have moved or downgraded others for the upgrade that the subscription awaits.
+    #[serde(default)]
+    pub preparation_count: u8,
 }
 
 impl Degradation {
+    pub fn new(
+        track: TrackId,
+        host: HostId,
+        state: DegradationState,
+        cause: DegradationCause,
+    ) -> Self {
+        Self {
+            track,
+            host,
+            state,
+            cause,
+            reservation: None,
+            unprotected_cause: None,
+            awaits_resumption: false,
+            may_lack_capacity: false,
+            preparation_count: 0,
+        }
+    }
+
     /// Returns each state that the subscription has, with its cause.
     pub fn iter_states(&self) -> impl Iterator<Item = (DegradationState, DegradationCause)> {
         let unprotected =
@@ -87,7 +112,7 @@ pub struct ReservedNode {
 pub enum DegradationState {
     /// Served without a feasible backup.
     Unprotected,
-    /// Served with a lower rendition.
+    /// Served with a rendition below its target.
     Downgraded,
     /// Not served yet; it waits for an earlier route to retire.
     Staged,

@@ -3,6 +3,7 @@
 //! The hosts in between see only an [`Envelope`]. They can drop or delay it, but cannot read,
 //! alter or replay it. See `journal/control-proxy.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use aes_gcm_siv::aead::Aead;
@@ -14,7 +15,7 @@ use crate::codec::{decode, encode_wire};
 use crate::control::{Checkpoint, HostMessage, HostSnapshot};
 use crate::edit::Edit;
 use crate::ids::{HostId, Incarnation, TrackId};
-use crate::keys::SecretHash;
+use crate::keys::{PublicKey, SecretHash};
 use crate::route::Route;
 use crate::time::SessionTimestamp;
 
@@ -79,6 +80,8 @@ pub struct Renewal {
     pub edits: Vec<Edit>,
     /// The host's current routes, or none unless they have such a subscriber.
     pub routes: Vec<Arc<Route>>,
+    /// Those of the joined hosts that subscribe to one of its tracks, or publish one of its subscriptions.
+    pub public_keys: BTreeMap<HostId, PublicKey>,
     /// The first revision after each recent start of the group, with that start's ID, in order.
     pub start_ids: Vec<(u64, u32)>,
     /// Replaces the other fields if the host may lack one of its tracks, which it can publish only

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{HostId, RouteId, StreamId};
-use crate::limits::MAX_HOSTS_PER_SESSION;
+use crate::limits::{MAX_HOSTS_PER_SESSION, MAX_POOL_RELAYS_PER_SESSION};
 use crate::manifest::TrackKind;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +17,7 @@ pub struct Route {
     /// `HOST/TRACK`, so that a subscriber delivers without a current manifest.
     pub track_name: String,
     pub kind: TrackKind,
-    /// Declared payload bitrate of this rendition.
+    /// Payload bitrate of this rendition: the declared one, or a higher measured one.
     pub bitrate_bps: u64,
     /// The publisher first. Each other node follows its parent and its backup, so no
     /// combination of repairs forms a cycle. A route without subscribers has one node.
@@ -57,6 +57,10 @@ impl Route {
         self.nodes.iter().position(|node| node.host == host).map(|index| index as u8)
     }
 
+    pub fn iter_subscribers(&self) -> impl Iterator<Item = HostId> {
+        self.nodes.iter().filter(|node| node.subscriber).map(|node| node.host)
+    }
+
     pub fn get_node(&self, index: u8) -> &RouteNode {
         &self.nodes[usize::from(index)]
     }
@@ -82,7 +86,7 @@ impl Route {
 
     /// Returns whether all indices refer to earlier nodes. Check this on every decoded route.
     pub fn is_well_formed(&self) -> bool {
-        (1..=MAX_HOSTS_PER_SESSION).contains(&self.nodes.len())
+        (1..=MAX_HOSTS_PER_SESSION + MAX_POOL_RELAYS_PER_SESSION).contains(&self.nodes.len())
             && usize::from(self.dormant_count) < self.nodes.len()
             && self.nodes.iter().enumerate().all(|(index, node)| {
                 let precedes = |other: u8| usize::from(other) < index;

@@ -8,15 +8,23 @@ use anyhow::{Context, bail};
 use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_media::ingest::SourceEvent;
 use trackmesh_media::mpegts::{Demuxer, Framing};
-use trackmesh_protocol::stage::{PictureSize, StageJob, StageOutput};
+use trackmesh_protocol::stage::{PictureSize, SizeLimit, StageJob, StageOutput};
 use trackmesh_protocol::time::SessionTimestamp;
-use trackmesh_stage::Transcoder;
+use trackmesh_stage::{DecoderBackend, Transcoder};
 
 fn parse_output((rendition, text): (u8, &String)) -> anyhow::Result<StageOutput> {
     let values = text.split(',').map(str::parse).collect::<Result<Vec<u32>, _>>()?;
     let [width, height, bitrate_bps] = values[..] else { bail!("output={text:?} needs 3 values") };
-    let (max_size, bitrate_bps) = (Some(PictureSize { width, height }), bitrate_bps.into());
-    Ok(StageOutput { rendition, max_size, size_divisor: 1, bitrate_bps, keyframe_from: None })
+    let (max_size, bitrate_bps) =
+        (Some(SizeLimit::Area(PictureSize { width, height })), bitrate_bps.into());
+    Ok(StageOutput {
+        rendition,
+        max_size,
+        size_divisor: 1,
+        bitrate_bps,
+        bitrate_percent: 100,
+        keyframe_from: None,
+    })
 }
 
 fn main() -> anyhow::Result<()> {
@@ -24,7 +32,8 @@ fn main() -> anyhow::Result<()> {
     let ([input, prefix], outputs) = arguments.split_first_chunk().context("too few arguments")?;
     let outputs = (0..).zip(outputs).map(parse_output).collect::<Result<Vec<_>, _>>()?;
     let mut streams = vec![Vec::new(); outputs.len()];
-    let (mut transcoder, mut durations) = (Transcoder::default(), Vec::new());
+    let (mut transcoder, mut durations) =
+        (Transcoder::new(DecoderBackend::from_environment()?), Vec::new());
     for event in Demuxer::new(Framing::ByteStream).handle_input(&std::fs::read(input)?)? {
         let SourceEvent::Frame(frame) = event else { continue };
         let timestamp = SessionTimestamp(frame.presentation_time_us.cast_unsigned());

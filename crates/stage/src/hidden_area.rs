@@ -58,15 +58,12 @@ impl HiddenArea {
         Self { rows: rows.collect() }
     }
 
-    /// Returns whether this area, extended by `margin` samples on each side, covers `other`.
-    pub fn contains(&self, other: &Self, margin: usize) -> bool {
+    pub fn contains(&self, other: &Self) -> bool {
         other.rows.iter().enumerate().all(|(index, other_spans)| {
-            let rows = self.rows.iter().take(index + margin + 1).skip(index.saturating_sub(margin));
+            let spans = self.rows.get(index).map_or(&[][..], Vec::as_slice);
             other_spans.iter().all(|other| {
-                rows.clone().any(|spans| {
-                    let position = spans.partition_point(|span| span.end + margin < other.end);
-                    spans.get(position).is_some_and(|span| span.start <= other.start + margin)
-                })
+                let position = spans.partition_point(|span| span.end < other.end);
+                spans.get(position).is_some_and(|span| span.start <= other.start)
             })
         })
     }

@@ -1,56 +1,89 @@
 //! Pictures in planar YUV 4:2:0, and the operations on their pixels.
 
-use fast_image_resize::images::{Image, ImageRef};
-use fast_image_resize::{FilterType, PixelType, ResizeAlg, ResizeOptions, Resizer};
-use openh264::formats::YUVSource;
-use trackmesh_protocol::stage::{PictureSize, StageOutput};
+use trackmesh_protocol::stage::PictureSize;
 
 use crate::hidden_area::HiddenArea;
 
-/// The least width and height that OpenH264 encodes.
-const MIN_PIXELS: u32 = 16;
 /// By plane, how many luma pixels one sample spans in each direction.
 pub const SUBSAMPLING: [u32; 3] = [1, 2, 2];
-pub const NEUTRAL_CHROMA: u8 = 128;
+const NEUTRAL_CHROMA: u8 = 128;
 
-/// Rows have no padding, and the width and the height are even.
+/// Returns the width and the height of a plane in samples.
+pub fn compute_plane_size(size: PictureSize, plane_index: usize) -> [usize; 2] {
+    [size.width, size.height].map(|pixels| (pixels / SUBSAMPLING[plane_index]) as usize)
+}
+
+/// The width and the height are even, and each plane holds at least its rows.
+#[derive(Clone, Copy)]
+pub struct PictureView<'a> {
+    pub size: PictureSize,
+    pub planes: [&'a [u8]; 3],
+    /// By plane, the distance in bytes between the starts of two rows.
+    pub strides: [usize; 3],
+}
+
+impl<'a> PictureView<'a> {
+    /// Returns the part with `size` whose top left pixel is `origin`.
+    pub fn crop(self, origin: [u32; 2], size: PictureSize) -> Self {
+        let planes = std::array::from_fn(|index| {
+            let [column, row] = origin.map(|pixels| (pixels / SUBSAMPLING[index]) as usize);
+            &self.planes[index][row * self.strides[index] + column..]
+        });
+        Self { size, planes, ..self }
+    }
+
+    pub fn get_row(self, plane_index: usize, row_index: usize) -> &'a [u8] {
+        let [width, _] = compute_plane_size(self.size, plane_index);
+        &self.planes[plane_index][row_index * self.strides[plane_index]..][..width]
+    }
+
+    pub fn iter_rows(self, plane_index: usize) -> impl DoubleEndedIterator<Item = &'a [u8]> {
+        let [_, height] = compute_plane_size(self.size, plane_index);
+        (0..height).map(move |row_index| self.get_row(plane_index, row_index))
+    }
+}
+
+/// Rows have no padding. The operations that replace a picture reuse its allocations.
 pub struct Picture {
     pub size: PictureSize,
     pub planes: [Vec<u8>; 3],
 }
 
+impl Default for Picture {
+    fn default() -> Self {
+        Self { size: PictureSize { width: 0, height: 0 }, planes: Default::default() }
+    }
+}
+
 impl Picture {
-    pub fn copy_from(source: &impl YUVSource) -> Self {
-        let (width, height) = source.dimensions();
-        let size = PictureSize { width: width as u32 & !1, height: height as u32 & !1 };
-        let (strides, data) =
-            (<[_; 3]>::from(source.strides()), [source.y(), source.u(), source.v()]);
-        let planes = std::array::from_fn(|index| {
-            let [width, height] =
-                [size.width, size.height].map(|pixels| (pixels / SUBSAMPLING[index]) as usize);
-            let rows = data[index].chunks(strides[index]).take(height);
-            Vec::from_iter(rows.map(|row| &row[..width])).concat()
-        });
-        Self { size, planes }
+    pub fn get_view(&self) -> PictureView<'_> {
+        PictureView {
+            size: self.size,
+            planes: self.planes.each_ref().map(Vec::as_slice),
+            strides: [0, 1, 2].map(|index| compute_plane_size(self.size, index)[0]),
+        }
     }
 
-    /// Turns the picture clockwise.
-    pub fn rotate(mut self, quarter_turns: u8) -> Self {
-        if quarter_turns & 2 != 0 {
-            self.planes.iter_mut().for_each(|plane| plane.reverse());
-        }
-        if quarter_turns & 1 != 0 {
-            for (plane, factor) in self.planes.iter_mut().zip(SUBSAMPLING) {
-                let width = (self.size.width / factor) as usize;
-                let mut rotated = Vec::with_capacity(plane.len());
-                for column in 0..width {
-                    rotated.extend(plane.chunks_exact(width).rev().map(|row| row[column]));
+    /// Replaces the picture with `source`, turned clockwise.
+    pub fn copy_from(&mut self, source: PictureView, quarter_turns: u8) {
+        let PictureSize { width, height } = source.size;
+        let is_sideways = quarter_turns & 1 != 0;
+        self.size =
+            if is_sideways { PictureSize { width: height, height: width } } else { source.size };
+        for (index, plane) in self.planes.iter_mut().enumerate() {
+            plane.clear();
+            if is_sideways {
+                let rows = Vec::from_iter(source.iter_rows(index).rev());
+                for column in 0..compute_plane_size(source.size, index)[0] {
+                    plane.extend(rows.iter().map(|row| row[column]));
                 }
-                *plane = rotated;
+            } else {
+                source.iter_rows(index).for_each(|row| plane.extend_from_slice(row));
             }
-            self.size = PictureSize { width: self.size.height, height: self.size.width };
+            if quarter_turns & 2 != 0 {
+                plane.reverse();
+            }
         }
-        self
     }
 
     pub fn fill_black(&mut self, area: &HiddenArea, black_luma: u8) {
@@ -65,49 +98,20 @@ impl Picture {
         }
     }
 
-    pub fn compute_output_size(&self, output: &StageOutput) -> PictureSize {
-        let PictureSize { width, height } = self.size;
-        let max_size = output.max_size.unwrap_or(self.size);
-        let fit = (f64::from(max_size.width) / f64::from(width))
-            .min(f64::from(max_size.height) / f64::from(height));
-        let factor = fit.min(1.0) / f64::from(output.size_divisor.max(1));
-        let [width, height] = [width, height]
-            .map(|pixels| ((f64::from(pixels) * factor).round() as u32 & !1).max(MIN_PIXELS));
-        PictureSize { width, height }
-    }
-
-    pub fn scale_to(&self, size: PictureSize, resizer: &mut Resizer) -> anyhow::Result<Self> {
-        let options =
-            ResizeOptions::new().resize_alg(ResizeAlg::Convolution(FilterType::CatmullRom));
-        let mut planes = <[Vec<u8>; 3]>::default();
-        for ((plane, source), factor) in planes.iter_mut().zip(&self.planes).zip(SUBSAMPLING) {
-            let PictureSize { width, height } = self.size;
-            if (width, height) == (2 * size.width, 2 * size.height) {
-                *plane = halve_plane(source, (width / factor) as usize);
-                continue;
+    /// Replaces each square of `block_size` luma pixels, which must be even, with its mean.
+    pub fn average_blocks(&mut self, block_size: usize) {
+        for (index, plane) in self.planes.iter_mut().enumerate() {
+            let [width, _] = compute_plane_size(self.size, index);
+            let side = block_size / SUBSAMPLING[index] as usize;
+            for rows in plane.chunks_mut(width * side) {
+                for start in (0..width).step_by(side) {
+                    let columns = start..(start + side).min(width);
+                    let samples = rows.chunks(width).flat_map(|row| &row[columns.clone()]);
+                    let sum: usize = samples.map(|sample| usize::from(*sample)).sum();
+                    let mean = (sum / (rows.len() / width * columns.len())) as u8;
+                    rows.chunks_mut(width).for_each(|row| row[columns.clone()].fill(mean));
+                }
             }
-            let source = ImageRef::new(width / factor, height / factor, source, PixelType::U8)?;
-            let mut scaled = Image::new(size.width / factor, size.height / factor, PixelType::U8);
-            resizer.resize(&source, &mut scaled, &options)?;
-            *plane = scaled.into_vec();
         }
-        Ok(Self { size, planes })
     }
-}
-
-/// Averages each square of 4 samples, which takes a fraction of the time of a convolution.
-fn halve_plane(plane: &[u8], width: usize) -> Vec<u8> {
-    let add_pair = |pair: &[u8; 2]| {
-        let word = u16::from_le_bytes(*pair);
-        (word & 0xff) + (word >> 8)
-    };
-    let mut output = Vec::with_capacity(plane.len() / 4);
-    for rows in plane.chunks_exact(2 * width) {
-        let (upper, lower) = rows.split_at(width);
-        let pairs = upper.as_chunks().0.iter().zip(lower.as_chunks().0);
-        output.extend(
-            pairs.map(|(upper, lower)| ((add_pair(upper) + add_pair(lower) + 2) / 4) as u8),
-        );
-    }
-    output
 }

@@ -1,5 +1,8 @@
 //! Generation and storage of secrets.
 
+#[cfg(windows)]
+mod windows;
+
 use std::io::{self, Write};
 use std::path::Path;
 
@@ -19,7 +22,7 @@ pub fn read_secret_file(path: &Path) -> anyhow::Result<Secret> {
     Ok(Secret(read_text_file(path)?.trim().to_owned()))
 }
 
-/// Atomically creates or replaces `path` with mode 0600, and creates its parent directories.
+/// Atomically creates or replaces `path` for its owner only, and creates its parent directories.
 /// Replaces the target of a symbolic link, not the link.
 pub fn write_secret_file(
     path: &Path,
@@ -65,7 +68,10 @@ fn write_durably(
     let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     std::fs::create_dir_all(directory)?;
     // `tempfile` creates files with mode 0600.
+    #[cfg(unix)]
     let mut file = NamedTempFile::new_in(directory)?;
+    #[cfg(windows)]
+    let mut file = tempfile::Builder::new().make_in(directory, windows::create_private_file)?;
     file.write_all(contents)?;
     file.as_file().sync_all()?;
     rename_file(file)?;

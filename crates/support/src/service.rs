@@ -77,6 +77,13 @@ pub fn bind_tcp_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
 
 /// Binds a non-blocking socket with large buffers. An IPv6 socket also carries IPv4.
 pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = create_udp_socket(address)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+/// As [`bind_udp_socket`], but the caller binds it.
+pub fn create_udp_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
@@ -84,8 +91,7 @@ pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     socket.set_recv_buffer_size(UDP_BUFFER_BYTES)?;
     socket.set_send_buffer_size(UDP_BUFFER_BYTES)?;
     socket.set_nonblocking(true)?;
-    socket.bind(&address.into())?;
-    Ok(socket.into())
+    Ok(socket)
 }
 
 /// Installs the handlers at once, and returns a future that completes on SIGINT or SIGTERM, or

@@ -111,12 +111,13 @@ impl BlackHoleDetector {
         now: MonotonicTime,
         interval: &DeliveryInterval,
         is_congested: bool,
+        passes_no_full_packet: bool,
         uplink_run: &mut LossRun,
     ) -> bool {
         if interval.lost_bytes > interval.large_packet_bytes {
             self.last_small_loss_at = now;
         }
-        if has_delivered_full_packet(interval) {
+        if !passes_no_full_packet && has_delivered_full_packet(interval) {
             let last_small_loss_at = self.last_small_loss_at;
             *self = Self { last_delivery_at: now, last_small_loss_at, ..Self::new() };
             *uplink_run = LossRun::EMPTY;
@@ -234,7 +235,7 @@ impl BlackHoleDetector {
     }
 }
 
-/// Feedback counts only bytes, and a reordered small packet lowers the loss by its size.
+/// Reports can omit packets, so this counts bytes. A reordered small packet lowers the loss by its size.
 fn has_delivered_full_packet(interval: &DeliveryInterval) -> bool {
     let full_bytes = interval.full_packet_count * MAX_DATAGRAM_BYTES as i64;
     interval.last_packet.is_full

@@ -17,6 +17,8 @@ use crate::packet::expand_truncated;
 
 /// The unit of times on the wire.
 pub const TICK_MICROSECONDS: i64 = 128;
+/// A smaller queueing delay counts as an empty queue.
+pub const QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
 /// How fast a minimum may rise, and so the largest relative clock drift that is tracked.
 const MAX_DRIFT_PPM: i64 = 1000;
 /// Caps the rise per sample, so datagrams buffered during a long pause cannot move the offset.

@@ -8,12 +8,12 @@ use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::black_hole::BlackHoleDetector;
-use crate::clock::{LinkClock, StandingDelay, TICK_MICROSECONDS, to_ticks};
+use crate::clock::{LinkClock, QUEUE_THRESHOLD, TICK_MICROSECONDS, to_ticks};
 use crate::downlink::InboundPacket;
 use crate::endpoint::Context;
-use crate::estimator::{DelayReport, JitterMeter, QUEUE_THRESHOLD};
+use crate::estimator::Sample;
 use crate::frame::{
-    FEEDBACK_BYTES, Feedback, Fragment, Frame, MAX_FRAGMENT_BYTES, MessageFrame, NACK_ACK_BYTES,
+    Feedback, Fragment, Frame, MAX_FRAGMENT_BYTES, MessageFrame, NACK_ACK_BYTES, PacketReport,
     PaddingRequest, Preamble, decode_plaintext, get_free_bytes, is_padding_response,
 };
 use crate::handshake::Identity;
@@ -25,10 +25,11 @@ use crate::padding::PaddingSchedule;
 use crate::reassembly::Reassembler;
 use crate::receive_history::ReceiveHistory;
 use crate::retransmission::{ResendTarget, RetransmissionCache};
-use crate::send_history::SendHistory;
+use crate::send_history::{MAX_SMALL_DATAGRAM_BYTES, SendHistory};
 use crate::send_queue::{QueuedMessage, SendQueue};
 use crate::{
     DatagramError, InboundMessage, LinkStatus, MessageClass, OutboundMessage, TransportEvent,
+    decode_tunnel_address,
 };
 
 /// From this queueing delay on, one direction of a link counts as congested.
@@ -42,6 +43,11 @@ const MAX_PENDING_NACK_ACKS: usize = 128;
 const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// After a connection has left a black hole, the peer may still use that path for this long.
 const PATH_CHANGE_DURATION: Duration = Duration::from_secs(2);
+/// A full packet has no room for an `UplinkQueue` frame, so each one counts for this long.
+const UPLINK_QUEUE_LIFETIME: Duration = Duration::from_millis(100);
+/// The variation of the delay on a wired link, and the step by which its median is tracked.
+const IGNORED_DELAY_VARIATION: Duration = Duration::from_millis(4);
+const DELAY_VARIATION_STEP: Duration = Duration::from_micros(250);
 
 pub struct Connection {
     peer: HostId,
@@ -64,8 +70,12 @@ pub struct Connection {
     pub padding_request: Option<PaddingRequest>,
     cache: RetransmissionCache,
     received: ReceiveHistory,
-    outbound_standing_delay: StandingDelay,
-    outbound_jitter: JitterMeter,
+    /// The median change of the delay from one feedback frame to the next.
+    outbound_delay_variation: Duration,
+    /// When the peer last reported that its downlink is a bottleneck.
+    pub downlink_limited_at: MonotonicTime,
+    /// When the peer last reported that its uplink is overloaded.
+    uplink_overloaded_at: MonotonicTime,
     loss_detector: LossDetector,
     reassembler: Reassembler,
     hold: MessageHold,
@@ -90,7 +100,7 @@ impl Connection {
             abandoned_address: None,
             shares_router: false,
             clock,
-            liveness: Liveness::new(now),
+            liveness: Liveness::new(now, peer),
             black_hole: BlackHoleDetector::new(),
             has_inbound_black_hole: false,
             queue: SendQueue::default(),
@@ -99,8 +109,9 @@ impl Connection {
             padding_request: None,
             cache: RetransmissionCache::default(),
             received: ReceiveHistory::new(now),
-            outbound_standing_delay: StandingDelay::new(now),
-            outbound_jitter: JitterMeter::default(),
+            outbound_delay_variation: Duration::ZERO,
+            downlink_limited_at: MonotonicTime::MIN,
+            uplink_overloaded_at: MonotonicTime::MIN,
             loss_detector: LossDetector::default(),
             reassembler: Reassembler::default(),
             hold: MessageHold::default(),
@@ -121,7 +132,10 @@ impl Connection {
             last_contact_at: self.liveness.get_last_contact_time(),
             round_trip: self.clock.get_round_trip(),
             min_round_trip: self.clock.get_min_round_trip(),
-            outbound_jitter_delay: self.outbound_jitter.typical_delay,
+            outbound_jitter_delay: self
+                .outbound_delay_variation
+                .saturating_sub(IGNORED_DELAY_VARIATION)
+                * 3,
             inbound_queue_delay: self
                 .clock
                 .get_inbound_queue_delay()
@@ -245,25 +259,26 @@ impl Connection {
         if queue_delay >= CONGESTED_QUEUE_DELAY {
             self.inbound_congested_until = now + CONGESTION_MEMORY;
         }
+        let has_waited_for_stall = context.stalls.explains_delay(now - queue_delay, queue_delay);
         let packet = InboundPacket {
             peer: self.peer,
             ip_bytes: compute_ip_bytes(self.address, datagram_bytes),
             queue_delay,
-            lost_count: (number - expected_number).max(-1),
+            lost_count: if self.liveness.is_suspected() { 0 } else { self.received.lost_count },
             is_requested_padding: is_padding_response(plaintext),
-            is_from_sole_link: context.downlink.sole_link.is_sole_sender(now, self.peer),
+            is_sender_overloaded: now < self.uplink_overloaded_at + UPLINK_QUEUE_LIFETIME,
+            has_waited_for_stall,
         };
         if !self.is_on_lan() {
-            context.downlink.record_packet(now, &packet, &context.stalls);
+            context.downlink.record_packet(now, &packet);
         }
-        let has_waited_for_stall = context.stalls.explains_delay(now - queue_delay, queue_delay);
         // The peer would attribute either delay to its uplink.
         if has_waited_for_stall
-            || (context.downlink.is_queue_occupied() && queue_delay >= QUEUE_THRESHOLD)
+            || (context.downlink.shared_queue.is_occupied() && queue_delay >= QUEUE_THRESHOLD)
         {
             self.received.discard_arrival_time();
         } else {
-            self.received.record_queue_delay(now, queue_delay);
+            self.received.record_queue_delay(now, number, queue_delay);
         }
         self.received.feedback_required |= preamble.feedback_requested;
         let is_newest = number >= expected_number;
@@ -284,14 +299,17 @@ impl Connection {
         }
         for frame in frames {
             match frame {
+                Frame::Idle { factor } if is_newest => self.liveness.peer_idle_factor = factor,
+                Frame::Idle { .. } => {}
                 Frame::Message(message) => {
+                    self.liveness.last_message_at = now;
                     self.deliver_message(peer_time, message, plaintext, context)
                 }
                 Frame::Feedback(feedback) => {
                     self.handle_feedback(now, peer_time, feedback, context)
                 }
                 Frame::BlackHole => self.has_inbound_black_hole |= is_newest,
-                Frame::UplinkQueue => context.downlink.handle_sender_queue(now, self.peer),
+                Frame::UplinkQueue => self.uplink_overloaded_at = now,
                 Frame::Nack { first_number, count } => {
                     self.handle_nack(now, first_number, count, context)
                 }
@@ -368,60 +386,40 @@ impl Connection {
             return;
         }
         self.liveness.record_acknowledgement(number);
-        let mut interval = self.sent.acknowledge_packet(number, feedback.received_bytes);
-        if let Some(interval) = &mut interval {
+        if feedback.is_downlink_limited {
+            self.downlink_limited_at = now;
+        }
+        if !self.is_on_lan() {
+            self.record_uplink_samples(now, number, &feedback, context);
+        }
+        let passes_no_full_packet = self.sent.passes_no_full_packet(number, &feedback);
+        let interval = self.sent.acknowledge_packet(number, feedback.received_bytes);
+        if let Some(interval) = &interval {
             let is_congested = self.clock.outbound_queue_delay >= QUEUE_THRESHOLD;
             let was_blocked = self.black_hole.is_blocked;
             context.must_verify_links |= self.black_hole.handle_report(
                 now,
                 interval,
                 is_congested,
+                passes_no_full_packet,
                 &mut context.full_packet_losses,
             );
             // The next packet tells the peer that the black hole has ended.
             self.requests_feedback |= was_blocked && !self.black_hole.is_blocked;
-            // A bottleneck passes some full packets, so this loss must not lower the estimate.
-            if interval.full_packet_count > 0
-                && (context.full_packet_losses.is_suspicious()
-                    || self.black_hole.passes_only_small_packets(now))
-            {
-                interval.lost_bytes = 0;
-            }
         }
         if let Some(interval) = interval
             && feedback.hold_ticks < u16::MAX
         {
             let arrival_time = peer_time - i64::from(feedback.hold_ticks) * TICK_MICROSECONDS;
             let transit = arrival_time - interval.last_packet.sent_at.0;
+            let previous_delay = self.clock.outbound_queue_delay;
             let queue_delay =
                 self.clock.record_outbound(now, interval.last_packet.sent_at, transit);
-            let limit_bps = context.estimator.estimate.limit_bps;
-            let jitter_delay =
-                self.outbound_jitter.record_sample(queue_delay, &interval, limit_bps);
-            let jitter_delay =
-                if context.estimator.has_peer_quorum() { Duration::ZERO } else { jitter_delay };
-            // A probe takes the least delay of several reports, and must not miss its own queue.
-            let delay_increase = (self.outbound_standing_delay)
-                .record_sample(now, queue_delay.saturating_sub(jitter_delay / 2));
-            let measured_delay = queue_delay;
-            let excess_delay = if jitter_delay.is_zero() {
-                jitter_delay
-            } else {
-                self.outbound_jitter.compute_excess_delay(queue_delay)
-            };
-            let queue_delay = queue_delay.saturating_sub(jitter_delay);
-            let report = DelayReport {
-                peer: self.peer,
-                queue_delay,
-                delay_increase,
-                measured_delay,
-                excess_delay,
-                jitter_delay,
-                interval,
-            };
-            if !self.is_on_lan() {
-                context.estimator.handle_report(now, report, &context.stalls);
-            }
+            let variation = &mut self.outbound_delay_variation;
+            *variation = queue_delay.abs_diff(previous_delay).clamp(
+                variation.saturating_sub(DELAY_VARIATION_STEP),
+                *variation + DELAY_VARIATION_STEP,
+            );
         }
         if feedback.hold_ticks == u16::MAX {
             // The packet waited at the peer, so further copies would only add to its backlog.
@@ -440,6 +438,55 @@ impl Connection {
         }
     }
 
+    /// Passes the reports of the packets up to `highest_number` to the uplink's estimator.
+    fn record_uplink_samples(
+        &self,
+        now: MonotonicTime,
+        highest_number: i64,
+        feedback: &Feedback,
+        context: &mut Context,
+    ) {
+        // A bottleneck passes some full packets, so the loss in a black hole is no sign of one.
+        let is_black_hole = self.black_hole.is_blocked
+            || context.full_packet_losses.is_suspicious()
+            || self.black_hole.passes_only_small_packets(now);
+        let (mut received_bytes, mut lost_bytes) = (0, 0);
+        for (packet, report) in self.sent.iter_reported_packets(highest_number, feedback) {
+            let ip_bytes = usize::from(packet.ip_bytes);
+            received_bytes += if report == PacketReport::Lost { 0 } else { ip_bytes };
+            let PacketReport::Delayed { delay_ms } = report else {
+                match report {
+                    PacketReport::Lost
+                        if is_black_hole
+                            && i64::from(packet.ip_bytes) > MAX_SMALL_DATAGRAM_BYTES =>
+                    {
+                        context.uplink.estimator.restart_symptom()
+                    }
+                    PacketReport::Lost => lost_bytes += ip_bytes,
+                    _ => {}
+                }
+                continue;
+            };
+            let (queue_delay, lost_bytes) =
+                (Duration::from_millis(delay_ms.into()), std::mem::take(&mut lost_bytes));
+            let ip_bytes = std::mem::take(&mut received_bytes);
+            if packet.sent_at + queue_delay <= now
+                && !context.stalls.explains_delay(packet.sent_at, queue_delay)
+            {
+                context.uplink.estimator.monitor.series.record_sample(&Sample {
+                    peer: self.peer,
+                    exit_at: packet.sent_at + queue_delay,
+                    queue_delay,
+                    offered_bytes: packet.uplink_bytes,
+                    ip_bytes,
+                    lost_bytes,
+                    is_explained: false,
+                });
+            }
+        }
+        context.uplink.update_estimate(now, context.counters.sent_ip_bytes);
+    }
+
     fn prepare_resend<'a>(
         &'a mut self,
         now: MonotonicTime,
@@ -452,7 +499,7 @@ impl Connection {
             counters: &mut context.counters,
             loss_permille: self.sent.get_loss_permille(),
             is_congested: now < self.outbound_congested_at + CONGESTION_MEMORY,
-            uplink_bps: context.estimator.estimate.current_bps,
+            uplink_bps: context.uplink.get_estimate_bps(),
         };
         (&mut self.cache, target)
     }
@@ -501,8 +548,9 @@ impl Connection {
         if let Some(request) = self.padding_request.take() {
             Frame::PaddingRequest(request).encode(&mut context.plaintext);
         }
+        let is_downlink_limited = context.downlink.get_capacity_bps().is_some();
         if self.received.feedback_required {
-            self.write_feedback(now, &mut context.plaintext);
+            self.received.write_feedback(now, is_downlink_limited, &mut context.plaintext);
         }
         context.counters.sent_nacks += self.loss_detector.write_nacks(now, &mut context.plaintext);
         let mut has_advisory = self.queue.get_advisory_deadline() <= now
@@ -511,14 +559,11 @@ impl Connection {
 
         let plaintext = &mut context.plaintext;
         has_advisory |= self.queue.write_advisory(now, plaintext);
-        self.write_feedback(now, plaintext);
+        self.received.write_feedback(now, is_downlink_limited, plaintext);
         if self.black_hole.is_blocked && get_free_bytes(plaintext) > 0 {
             Frame::BlackHole.encode(plaintext);
         }
-        if context.estimator.has_shared_delay(now)
-            && get_free_bytes(plaintext) > 0
-            && !self.is_on_lan()
-        {
+        if context.uplink.is_congested(now) && get_free_bytes(plaintext) > 0 && !self.is_on_lan() {
             Frame::UplinkQueue.encode(plaintext);
         }
         while get_free_bytes(plaintext) >= NACK_ACK_BYTES
@@ -528,15 +573,17 @@ impl Connection {
         }
         self.cache.remove_expired(now);
         self.liveness.record_sent(now, has_reliable || self.black_hole.is_probe_due(now));
-        context.counters.sent_bare_datagrams += u64::from(!has_reliable && !has_advisory);
-    }
-
-    fn write_feedback(&mut self, now: MonotonicTime, plaintext: &mut Vec<u8>) {
-        if get_free_bytes(plaintext) >= FEEDBACK_BYTES
-            && let Some(feedback) = self.received.take_feedback(now)
-        {
-            Frame::Feedback(feedback).encode(plaintext);
+        if has_reliable || has_advisory {
+            self.liveness.last_message_at = now;
         }
+        // A tunnel closes after a shorter silence.
+        let may_idle =
+            get_free_bytes(plaintext) > 0 && decode_tunnel_address(self.address).is_none();
+        let max_factor = if may_idle { context.idle_factor } else { 1 };
+        if let factor @ 2.. = self.liveness.promise_idle_factor(now, max_factor) {
+            Frame::Idle { factor }.encode(plaintext);
+        }
+        context.counters.sent_bare_datagrams += u64::from(!has_reliable && !has_advisory);
     }
 
     fn write_reliable(

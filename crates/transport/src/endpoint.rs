@@ -1,6 +1,6 @@
 //! The public state machine over all links of one socket.
 
-mod downlink;
+mod capacity;
 mod transmit;
 mod traversal;
 
@@ -18,16 +18,18 @@ use trackmesh_protocol::route::estimate_signaling_bps;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::capacity::CapacityMonitor;
 use crate::black_hole::LossRun;
 use crate::connection::Connection;
-use crate::downlink::DownlinkEstimator;
-use crate::estimator::{Evaluation, PROBE_PEER_COUNT, UplinkEstimator};
+use crate::downlink::Downlink;
 use crate::link::Link;
+use crate::liveness::compute_idle_factor;
 use crate::pacer::{Pacer, compute_send_time};
 use crate::packet::{Header, LinkId, compute_ip_bytes};
 use crate::padding::PaddingSchedule;
 use crate::scheduler::Scheduler;
 use crate::stall_history::StallHistory;
+use crate::uplink::Uplink;
 use crate::{
     DatagramError, EndpointConfig, LinkStatus, MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES,
     MessageClass, OutboundMessage, TransportCounters, TransportEvent,
@@ -48,8 +50,8 @@ pub(crate) struct Context {
     pub rng: ChaCha20Rng,
     pub events: VecDeque<TransportEvent>,
     pub counters: TransportCounters,
-    pub estimator: UplinkEstimator,
-    pub downlink: DownlinkEstimator,
+    pub uplink: Uplink,
+    pub downlink: Downlink,
     /// The padding that peers have requested; at most one entry for each.
     pub padding_schedules: Vec<PaddingSchedule>,
     pub stalls: StallHistory,
@@ -57,6 +59,8 @@ pub(crate) struct Context {
     pub full_packet_losses: LossRun,
     /// Whether the datagram that is being handled suggests a black hole on all links.
     pub must_verify_links: bool,
+    /// See [`compute_idle_factor`].
+    pub idle_factor: u8,
     /// The packet under construction.
     pub plaintext: Vec<u8>,
     pub receive_block: BytesMut,
@@ -96,6 +100,7 @@ pub struct Endpoint {
     link_indexes: SmallMap<HostId, usize>,
     scheduler: Scheduler,
     pacer: Pacer,
+    monitor: CapacityMonitor,
     /// The links that carry the padding of the current capacity probe, in turn.
     padding_links: VecDeque<usize>,
     audio_rate_bps: u64,
@@ -105,19 +110,22 @@ pub struct Endpoint {
 
 impl Endpoint {
     pub fn new(config: EndpointConfig, now: MonotonicTime) -> Self {
+        let uplink = Uplink::new(now, config.uplink_limit_bps);
         Self {
-            pacer: Pacer::new(now, config.uplink_limit_bps),
+            pacer: Pacer::new(now, uplink.get_estimate_bps(), config.uplink_limit_bps),
+            monitor: CapacityMonitor::new(now),
             context: Context {
                 public_key: config.private_key.derive_public_key(),
                 rng: ChaCha20Rng::from_seed(config.seed),
                 events: VecDeque::new(),
                 counters: TransportCounters::default(),
-                estimator: UplinkEstimator::new(config.uplink_limit_bps),
-                downlink: DownlinkEstimator::new(now),
+                uplink,
+                downlink: Downlink::new(now),
                 padding_schedules: Vec::new(),
                 stalls: StallHistory::default(),
                 full_packet_losses: LossRun::EMPTY,
                 must_verify_links: false,
+                idle_factor: 1,
                 plaintext: Vec::new(),
                 receive_block: BytesMut::new(),
                 handshakes: VecDeque::new(),
@@ -151,12 +159,14 @@ impl Endpoint {
         }
         self.links[index] = Some(Link::new(now, host, index, peer, &mut self.context));
         self.link_indexes.insert(host, index);
+        self.context.idle_factor = compute_idle_factor(self.iter_peers().count());
         self.reschedule_link(index);
     }
 
     /// Discards the keys and queued messages of `host` and rejects its datagrams.
     pub fn remove_peer(&mut self, host: HostId) {
         if let Some(index) = self.link_indexes.remove(&host) {
+            self.context.idle_factor = compute_idle_factor(self.iter_peers().count());
             if let Some(connection) = self.links[index].take().and_then(|link| link.connection) {
                 self.context.record_closed_connection(host, &connection);
             }
@@ -206,15 +216,12 @@ impl Endpoint {
     ) -> Result<(), DatagramError> {
         let now = self.advance_clock(now);
         let result = self.dispatch_datagram(now, source, datagram);
-        if let Some(padding) = self.context.downlink.take_padding_request() {
-            self.request_padding(padding);
-        }
+        self.serve_estimators(now);
         let counters = &mut self.context.counters;
         counters.received_datagrams += 1;
         counters.received_ip_bytes += compute_ip_bytes(source, datagram.len()) as u64;
         counters.rejected_datagrams += u64::from(result.is_err());
         if std::mem::take(&mut self.context.must_verify_links) {
-            self.context.estimator.handle_black_hole(now);
             self.verify_packet_size(now);
         }
         result
@@ -225,14 +232,12 @@ impl Endpoint {
         while let Some(index) = self.scheduler.pop_expired_timer(now) {
             self.modify_link(index, |link, context| link.handle_timeout(now, context));
         }
-        while now >= self.context.estimator.poll_timeout() {
-            self.run_estimator(now);
-        }
+        self.serve_estimators(now);
     }
 
     /// Returns when to call `handle_timeout` and `poll_transmit` next.
     pub fn poll_timeout(&self) -> MonotonicTime {
-        let timeout = self.scheduler.get_next_timer().min(self.context.estimator.poll_timeout());
+        let timeout = self.scheduler.get_next_timer().min(self.monitor.poll_timeout());
         let timeout = timeout.min(self.pacer.message_due_at);
         if self.context.handshakes.is_empty() && self.select_link().is_none() {
             let schedules = self.context.padding_schedules.iter();
@@ -250,6 +255,11 @@ impl Endpoint {
         self.find_connection(*self.link_indexes.get(&peer)?).map(Connection::get_status)
     }
 
+    /// Returns whether links without messages have slower heartbeats, and so longer timeouts.
+    pub fn slows_idle_links(&self) -> bool {
+        self.context.idle_factor > 1
+    }
+
     pub fn iter_peers(&self) -> impl Iterator<Item = HostId> {
         self.link_indexes.iter().map(|(host, _)| *host)
     }
@@ -261,16 +271,6 @@ impl Endpoint {
         links.filter_map(|(host, index)| Some((*host, find_address(*index)?))).collect()
     }
 
-    /// Returns the IP rate that the uplink sustains: the configured limit, or less if measured.
-    pub fn uplink_estimate_bps(&self) -> u64 {
-        self.context.estimator.estimate.current_bps
-    }
-
-    /// Returns the estimate without a recent decrease, which may still prove brief.
-    pub fn confirmed_uplink_estimate_bps(&self) -> u64 {
-        self.context.estimator.estimate.get_confirmed_bps(self.now)
-    }
-
     /// Returns the share of the uplink that stalls of this process cost in the last 2 s.
     pub fn compute_stall_share(&self) -> f64 {
         self.context.stalls.compute_lost_share(self.now)
@@ -278,7 +278,8 @@ impl Endpoint {
 
     /// Returns the time needed to send all queued messages.
     pub fn queue_delay(&self) -> Duration {
-        compute_send_time(self.scheduler.queued_bytes.get_total(), self.get_send_rate_bps())
+        let queued_bytes = self.scheduler.queued_bytes.sum_up_to(MessageClass::BestEffort);
+        compute_send_time(queued_bytes, self.get_send_rate_bps())
     }
 
     /// Sets the wire bitrate of the `Audio` messages that `estimate_video_delay` expects.
@@ -286,31 +287,18 @@ impl Endpoint {
         self.audio_rate_bps = audio_rate_bps;
     }
 
-    /// Returns how long a new `Video` message waits. It passes the deferred messages, and later
-    /// signaling and audio pass it.
+    /// Returns how long a new `Video` message waits. Later signaling and audio pass it.
     pub fn estimate_video_delay(&self) -> Duration {
-        let queued_bytes = self.scheduler.queued_bytes;
+        let queued_bytes = self.scheduler.queued_bytes.sum_up_to(MessageClass::Video);
         let rate_bps = self.get_send_rate_bps();
         let media_rate_bps = rate_bps - estimate_signaling_bps(rate_bps);
         // `audio_rate_bps` is declared, and can exceed what the encoders send.
         let video_rate_bps = media_rate_bps.saturating_sub(self.audio_rate_bps).max(rate_bps / 4);
-        compute_send_time(queued_bytes.get_total() - queued_bytes.deferred, video_rate_bps)
+        compute_send_time(queued_bytes, video_rate_bps)
     }
 
     fn get_send_rate_bps(&self) -> u64 {
-        self.context.estimator.get_pacing_rate_bps(self.now).min(self.uplink_estimate_bps())
-    }
-
-    /// Sends the `Video` messages that are queued now after newer ones, if they have not expired by then.
-    pub fn defer_queued_video(&mut self) {
-        for index in 0..self.links.len() {
-            if let Some(connection) =
-                self.links[index].as_mut().and_then(|link| link.connection.as_mut())
-            {
-                connection.queue.defer_video(|_| true);
-                self.reschedule_link(index);
-            }
-        }
+        self.context.uplink.get_pacing_rate_bps(self.now).min(self.uplink_estimate_bps())
     }
 
     /// Defers the `Video` messages for `peer` whose body matches `predicate`: those in the queue,
@@ -322,8 +310,11 @@ impl Endpoint {
     }
 
     pub fn counters(&self) -> TransportCounters {
-        let downlink_estimate_decreases = self.context.downlink.decrease_count;
-        TransportCounters { downlink_estimate_decreases, ..self.context.counters }
+        TransportCounters {
+            uplink_estimate_decreases: self.context.uplink.estimator.decrease_count,
+            downlink_estimate_decreases: self.context.downlink.estimator.decrease_count,
+            ..self.context.counters
+        }
     }
 
     fn dispatch_datagram(
@@ -370,7 +361,7 @@ impl Endpoint {
         let is_control = message.class == MessageClass::Control;
         let max_bytes =
             if is_control { MAX_CONTROL_MESSAGE_BYTES } else { MAX_MEDIA_MESSAGE_BYTES };
-        let capacity_bytes = MIN_QUEUE_CAPACITY_BYTES.max(self.context.config.uplink_limit_bps / 8);
+        let capacity_bytes = MIN_QUEUE_CAPACITY_BYTES.max(self.get_peak_uplink_bps() / 8);
         let queued_bytes = self.scheduler.queued_bytes.get_class_total(message.class);
         message.body.len() <= max_bytes && (queued_bytes as u64) < capacity_bytes
     }
@@ -388,7 +379,7 @@ impl Endpoint {
         {
             self.context.counters.local_stalls += 1;
             self.context.stalls.record_stall(previous..now);
-            self.context.estimator.handle_stall(now, self.context.counters.sent_ip_bytes);
+            self.context.uplink.estimator.stalled_at = now;
             // A part stays counted, so that timeouts expire even on a host that is always late.
             let duration = now - previous - STALL_THRESHOLD / 2;
             for index in 0..self.links.len() {
@@ -400,36 +391,8 @@ impl Endpoint {
         self.now
     }
 
-    fn run_estimator(&mut self, now: MonotonicTime) {
-        self.context.estimator.has_lan_peer = (0..self.links.len())
-            .any(|index| self.find_connection(index).is_some_and(Connection::is_on_lan));
-        let mut reachable: Vec<(Duration, usize)> = (0..self.links.len())
-            .filter_map(|index| Some((self.find_remote_connection(index)?.get_status(), index)))
-            .filter(|(status, _)| !status.suspected)
-            .map(|(status, index)| (status.round_trip, index))
-            .collect();
-        let Context { estimator, counters, .. } = &mut self.context;
-        let evaluation = estimator.handle_timeout(now, counters.sent_ip_bytes, reachable.len());
-        counters.uplink_estimate_decreases += u64::from(evaluation == Evaluation::Decreased);
-        reachable.sort_unstable();
-        let nearest = reachable.iter().take(PROBE_PEER_COUNT).map(|&(_, index)| index);
-        self.padding_links.clear();
-        if estimator.needs_padding() {
-            self.padding_links.extend(nearest.clone());
-        }
-        if evaluation == Evaluation::FeedbackNeeded {
-            for index in nearest {
-                self.modify_connection(index, |connection| connection.requests_feedback = true);
-            }
-        }
-    }
-
     fn find_connection(&self, index: usize) -> Option<&Connection> {
         self.links[index].as_ref()?.connection.as_ref()
-    }
-
-    fn find_remote_connection(&self, index: usize) -> Option<&Connection> {
-        self.find_connection(index).filter(|connection| !connection.is_on_lan())
     }
 
     fn modify_link<T>(

@@ -1,470 +1,425 @@
-//! Estimates the capacity of the uplink from the queueing delay that all links share.
+//! Estimates the capacity of a bottleneck from the delay and loss of the packets that pass it.
 //!
-//! Every packet passes the same first-in, first-out queue, so one packet without delay, to any
-//! peer, proves that the queue was empty when it was sent. An *episode* is the reports for the
-//! packets sent since the last such proof. During an episode the uplink is busy, so the bytes that
-//! left the queue divided by the time in which they left is its capacity, unless the path paused.
+//! A queue that fills lowers the estimate at once, to the rate at which packets leave it. Loss or
+//! a constant delay may have other causes, so they first start a *symptom probe*: padding passes
+//! unless the bottleneck is full. A *capacity probe* raises an estimate that is below the demand.
 
-mod drain;
-mod episode;
-mod estimate;
-mod jitter;
-mod loss_monitor;
-mod probe;
-mod prober;
-mod shaper;
-mod shared_delay;
+mod capacity_probe;
+mod monitor;
+mod series;
+mod symptom_probe;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
-use self::drain::DrainMeter;
-use self::episode::{
-    EpisodeMeasurement, find_last_interruption, get_duration, measure_episode,
-    select_measurable_reports,
+use self::monitor::{
+    DELAY_TARGET, LONG_WINDOW, MAX_PAUSED_QUEUE_DURATION, Monitor, Observation, SETTLE_TIME,
 };
-use self::estimate::{Estimate, PathState};
-pub use self::jitter::JitterMeter;
-use self::loss_monitor::{LossMonitor, LossVerdict};
-use self::prober::Prober;
-use self::shared_delay::SharedDelayDetector;
-use crate::send_history::DeliveryInterval;
-use crate::stall_history::StallHistory;
+pub use self::series::{BIN_DURATION, Sample, Window};
+use crate::packet::MAX_IP_PACKET_BYTES;
 
-/// A smaller queueing delay counts as an empty queue.
-pub const QUEUE_THRESHOLD: Duration = Duration::from_millis(15);
-/// The estimate decreases if the newer half of an episode met at least this delay.
-pub const DECREASE_THRESHOLD: Duration = Duration::from_millis(30);
-/// A shorter queue suffices if it loses this share of the packets.
-const OVERFLOW_LOSS_RATIO: f64 = 0.05;
-const MIN_EPISODE_DURATION: Duration = Duration::from_millis(45);
-const MIN_EPISODE_REPORTS: usize = 4;
-const MAX_EPISODE_REPORTS: usize = 1024;
-/// A delay that neither grows nor causes loss for this long is attributed to the path.
-const MAX_EPISODE_DURATION: Duration = Duration::from_millis(800);
-/// A queue that empties at this multiple of the estimate was not caused by a bottleneck.
+/// The estimate as a share of a measured rate.
+pub const UTILIZATION: f64 = 0.95;
+/// The least ratio of two rates that counts as a change.
+pub const MIN_GAIN: f64 = 1.1;
+/// How long an overload is announced to the peers and can be undone.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+/// A decrease is confirmed once it has lasted this long.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
+/// Heartbeats, routes and one voice need about this rate.
+const MIN_ESTIMATE_BPS: f64 = 200e3;
+/// A queue that drains at this multiple of the measured capacity has outlasted its bottleneck.
 const FAST_DRAIN_FACTOR: f64 = 1.5;
-/// An episode needs reports of this many peers, if that many are reachable.
-pub const PEER_QUORUM: usize = 3;
-const EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
-/// After a decrease, the pacing rate is lower by one part in this many until the queue is empty.
-const DRAIN_DIVISOR: u32 = 5;
-/// That ends after this time, unless the queue that caused the decrease needs longer.
-const DRAIN_TIMEOUT: Duration = Duration::from_millis(700);
-/// Jitter that starts suddenly is measured within this time.
-const JITTER_MEASUREMENT_TIME: Duration = Duration::from_secs(3);
-/// The nearest peers, which receive padding and feedback requests.
-pub const PROBE_PEER_COUNT: usize = PEER_QUORUM + 1;
+/// After a pause of a noisy uplink, TCP catches up in a queue that resembles an overload. A queue
+/// must therefore last this multiple of the allowance for noise, up to the maximum.
+const QUEUE_DURATION_FACTOR: u32 = 16;
+const MAX_QUEUE_DURATION: Duration = Duration::from_millis(420);
+/// An uplink that delivers less of its traffic has a bottleneck, even if it also stalls.
+const MIN_BACKLOG_DELIVERY_SHARE: f64 = 1.0 / 3.0;
+/// A shorter queue that drops nothing leaves frames on time.
+const MAX_HARMLESS_DELAY: Duration = Duration::from_millis(150);
 
-/// One feedback frame, interpreted.
-pub struct DelayReport {
-    pub peer: HostId,
-    /// The queueing delay of `interval.last_packet`.
-    pub queue_delay: Duration,
-    /// The part of `queue_delay` that the link did not have throughout the last seconds. Only
-    /// half of `jitter_delay` is subtracted from it.
-    pub delay_increase: Duration,
-    /// The part of a delay that jitter on the link can explain.
-    pub jitter_delay: Duration,
-    /// `queue_delay` before any jitter was subtracted.
-    pub measured_delay: Duration,
-    /// On a link with jitter, the part of `measured_delay` that exceeds its lowest recent values.
-    pub excess_delay: Duration,
-    pub interval: DeliveryInterval,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    /// The traffic is paced at the estimate, and the samples come from feedback.
+    Uplink,
+    /// The traffic arrives in bursts, and the sizes of lost packets are unknown.
+    Downlink,
 }
 
-impl DelayReport {
-    fn get_send_time(&self) -> MonotonicTime {
-        self.interval.last_packet.sent_at
-    }
-
-    fn get_departure_time(&self) -> MonotonicTime {
-        self.get_send_time() + self.queue_delay
-    }
+/// The traffic that shares the bottleneck without being sampled, if it is known.
+#[derive(Clone, Copy, Default)]
+pub struct CrossTraffic {
+    pub recent_bps: f64,
+    pub usual_bps: f64,
 }
 
-#[derive(PartialEq, Eq)]
-pub enum Evaluation {
-    Unchanged,
-    Decreased,
-    /// The caller must request feedback from several peers.
-    FeedbackNeeded,
-}
-
-/// What has happened since the queue was last empty.
 #[derive(Clone, Copy)]
-enum QueueHistory {
-    /// The delay appeared at once, as it also does when the path changes.
-    Abrupt,
-    /// The delay fell steadily, or stayed below `DECREASE_THRESHOLD` for `MAX_EPISODE_DURATION`.
-    /// Or the estimate has decreased once, by a measurement that jitter may have inflated.
-    Gradual,
-    /// The estimate has decreased.
-    Decreased,
+pub struct Probe {
+    /// The total rate to which padding raises the traffic.
+    pub rate_bps: f64,
+    /// When the padding reaches the bottleneck.
+    pub starts_at: MonotonicTime,
+    pub duration: Duration,
+    is_for_symptom: bool,
+    /// Whether its rate is `Estimator::highest_bps`.
+    is_for_earlier_capacity: bool,
+    before: Window,
 }
 
-/// Recent decreases for delay, which jitter may have caused before it was measured.
+impl Probe {
+    pub fn get_end_time(&self) -> MonotonicTime {
+        self.starts_at + self.duration
+    }
+}
+
+/// A series of decreases, which may still be undone.
 #[derive(Clone, Copy)]
-struct RecentDecrease {
-    previous_bps: u64,
-    /// The jitter that explains the delay of each.
-    required_jitter_delay: Duration,
-    expires_at: MonotonicTime,
+struct Decrease {
+    earlier_bps: f64,
+    latest_at: MonotonicTime,
+    confirm_at: MonotonicTime,
+    /// The allowance for noise at its start, if jitter that is measured later could explain it.
+    allowance: Option<Duration>,
+    /// Whether it only made room for a symptom probe.
+    is_trial: bool,
+    /// Whether a capacity probe has met the bottleneck since.
+    is_verified: bool,
 }
 
-pub struct UplinkEstimator {
-    pub estimate: Estimate,
-    /// Whether the estimate also limits links that give it no reports.
-    pub has_lan_peer: bool,
-    /// Sorted by send time.
-    episode: Vec<DelayReport>,
-    /// Packets sent until this time belong to no episode.
-    episode_start: MonotonicTime,
-    evaluate_at: MonotonicTime,
-    queue_history: QueueHistory,
-    /// Delay on all links that does not respond to the sending rate.
-    base_delay: Duration,
-    drain_until: MonotonicTime,
-    /// Measures the queue that the last decrease or probe met, until it is empty.
-    drain_meter: Option<DrainMeter>,
-    recent_decrease: Option<RecentDecrease>,
-    /// The reachable peers at the last timeout.
-    peer_count: usize,
-    /// That of the latest report.
-    jitter_delay: Duration,
-    /// The same at the last decrease. Jitter that was unknown then may itself have caused it.
-    decrease_jitter_delay: Duration,
-    prober: Prober,
-    loss_monitor: LossMonitor,
-    shared_delay: SharedDelayDetector,
+pub struct Estimator {
+    /// An estimate of this rate is not raised.
+    pub demand_bps: f64,
+    /// The recent traffic without padding.
+    pub load_bps: f64,
+    pub cross_traffic: CrossTraffic,
+    /// The end of the last stall of this process.
+    pub stalled_at: MonotonicTime,
+    /// Whether the packets of all senders keep their order, as in one queue at a downlink.
+    pub is_queue_shared: bool,
+    pub monitor: Monitor,
+    pub probe: Option<Probe>,
+    pub decrease_count: u64,
+    /// The window of the last overload, until its queue or loss has ended.
+    pub overload: Option<Window>,
+    /// The highest rate that has passed without a queue.
+    pub highest_bps: f64,
+    scope: Scope,
+    estimate_bps: f64,
+    /// Neither the estimate nor a probe exceeds it.
+    limit_bps: f64,
+    decrease: Decrease,
+    symptom_since: MonotonicTime,
+    /// When loss alone last suggested that a downlink without an estimate is full.
+    suspected_at: MonotonicTime,
+    /// The capacity at the last overload.
+    sustained_bps: f64,
+    /// The capacity that the last overload or failed probe measured, until a probe exceeds it.
+    ceiling_bps: Option<f64>,
+    /// The rate of the next capacity probe as a multiple of the estimate.
+    gain: f64,
+    /// Lengthens the probes above `ceiling_bps`.
+    hold_factor: u32,
+    /// The consecutive capacity probes whose padding was not sent.
+    unsent_probe_count: u32,
+    /// The time and rate of the last call of `verify_rate`.
+    requested_probe: Option<(MonotonicTime, f64)>,
+    /// The time of the last decrease or the end of the last probe.
+    changed_at: MonotonicTime,
+    probe_interval: Duration,
 }
 
-impl UplinkEstimator {
-    pub fn new(limit_bps: u64) -> Self {
+impl Estimator {
+    /// Both rates may be infinite.
+    pub fn new(now: MonotonicTime, scope: Scope, estimate_bps: f64, limit_bps: f64) -> Self {
         Self {
-            estimate: Estimate::new(limit_bps),
-            has_lan_peer: false,
-            episode: Vec::new(),
-            episode_start: MonotonicTime::MIN,
-            evaluate_at: MonotonicTime::MAX,
-            queue_history: QueueHistory::Abrupt,
-            base_delay: Duration::ZERO,
-            drain_until: MonotonicTime::MIN,
-            drain_meter: None,
-            recent_decrease: None,
-            peer_count: PEER_QUORUM,
-            jitter_delay: Duration::ZERO,
-            decrease_jitter_delay: Duration::ZERO,
-            prober: Prober::new(),
-            loss_monitor: LossMonitor::new(),
-            shared_delay: SharedDelayDetector::default(),
+            demand_bps: 0.0,
+            load_bps: 0.0,
+            cross_traffic: CrossTraffic::default(),
+            stalled_at: MonotonicTime::MIN,
+            is_queue_shared: false,
+            suspected_at: MonotonicTime::MIN,
+            monitor: Monitor::new(now, scope),
+            probe: None,
+            decrease_count: 0,
+            overload: None,
+            highest_bps: 0.0,
+            scope,
+            estimate_bps,
+            limit_bps,
+            decrease: Decrease {
+                earlier_bps: estimate_bps,
+                latest_at: MonotonicTime::MIN,
+                confirm_at: MonotonicTime::MIN,
+                allowance: None,
+                is_trial: false,
+                is_verified: true,
+            },
+            symptom_since: MonotonicTime::MAX,
+            sustained_bps: 0.0,
+            ceiling_bps: None,
+            gain: capacity_probe::MAX_GAIN,
+            hold_factor: 1,
+            unsent_probe_count: 0,
+            requested_probe: None,
+            changed_at: now,
+            probe_interval: Duration::ZERO,
         }
     }
 
-    pub fn get_pacing_rate_bps(&self, now: MonotonicTime) -> u64 {
-        let estimate_bps = self.estimate.current_bps;
-        let drain_bps =
-            if now < self.drain_until { estimate_bps / u64::from(DRAIN_DIVISOR) } else { 0 };
-        self.prober.get_sending_rate_bps().unwrap_or(estimate_bps - drain_bps)
+    /// Returns the IP rate that the bottleneck sustains.
+    pub fn get_estimate_bps(&self) -> f64 {
+        self.estimate_bps
     }
 
-    /// Returns whether comparing the links tells jitter from a queue. Unlike [`JitterMeter`], that
-    /// does not mistake the queues of frequent bursts for jitter.
-    pub fn has_peer_quorum(&self) -> bool {
-        self.peer_count >= PEER_QUORUM
+    /// Returns the estimate without a large recent decrease, which may still prove brief.
+    pub fn get_confirmed_bps(&self, now: MonotonicTime) -> f64 {
+        let Decrease { earlier_bps, confirm_at, .. } = self.decrease;
+        let is_large = self.estimate_bps * MIN_GAIN * MIN_GAIN < earlier_bps;
+        if now < confirm_at && is_large { earlier_bps } else { self.estimate_bps }
     }
 
-    /// Returns whether both links of a host without a quorum are delayed.
-    pub fn has_shared_delay(&self, now: MonotonicTime) -> bool {
-        !self.has_peer_quorum() && self.shared_delay.is_shared(now)
+    /// Replaces the estimate by a value that no sample gave.
+    pub fn set_estimate(&mut self, estimate_bps: f64) {
+        self.estimate_bps = estimate_bps.min(self.limit_bps);
+        self.highest_bps = self.highest_bps.min(estimate_bps);
+        self.ceiling_bps = self.ceiling_bps.map(|bps| bps.min(estimate_bps / UTILIZATION));
     }
 
-    pub fn needs_padding(&self) -> bool {
-        self.prober.get_sending_rate_bps().is_some()
-    }
-
-    /// Repeats a probe that was interrupted by the local stall that ended at `now`.
-    pub fn handle_stall(&mut self, now: MonotonicTime, uplink_bytes: u64) {
-        if self.prober.try_restart_probe(now, uplink_bytes) {
-            self.restart_episode(self.prober.get_episode_start(now));
+    /// An estimate that has met no bottleneck below the limit follows a higher limit at once.
+    pub fn set_limit(&mut self, limit_bps: f64) {
+        if self.estimate_bps == self.limit_bps && limit_bps.is_finite() {
+            self.estimate_bps = limit_bps;
         }
+        (self.limit_bps, self.probe) = (limit_bps, None);
+        self.estimate_bps = self.estimate_bps.min(limit_bps);
+        self.decrease.earlier_bps = self.decrease.earlier_bps.min(limit_bps);
     }
 
-    /// Discards the reports so far, because a black hole has probably caused their loss.
-    pub fn handle_black_hole(&mut self, now: MonotonicTime) {
-        self.restart_episode(now.max(self.episode_start));
+    /// Postpones symptom probes, because the samples have omitted some loss.
+    pub fn restart_symptom(&mut self) {
+        self.probe.take_if(|probe| probe.is_for_symptom);
+        self.symptom_since = MonotonicTime::MAX;
     }
 
-    pub fn handle_report(
-        &mut self,
-        now: MonotonicTime,
-        mut report: DelayReport,
-        stalls: &StallHistory,
-    ) {
-        let sent_at = report.get_send_time();
-        self.jitter_delay = report.jitter_delay;
-        self.shared_delay.record_report(now, report.peer, report.measured_delay);
-        self.base_delay = self.base_delay.min(report.queue_delay);
-        report.queue_delay -= self.base_delay;
-        self.loss_monitor.handle_report(now, &report);
-        if let Some(meter) = &mut self.drain_meter {
-            meter.record_loss(&report);
+    pub fn was_recently_overloaded(&self, now: MonotonicTime) -> bool {
+        now < self.decrease.latest_at + OVERLOAD_MEMORY
+    }
+
+    /// Evaluates the samples if they have reached a new bin. Returns the newest window if it has
+    /// met a queue that the sender must drain.
+    pub fn update_estimate(&mut self, now: MonotonicTime) -> Option<Window> {
+        if self.probe.is_some_and(|probe| {
+            now > probe.get_end_time() + self.monitor.base_delay + OVERLOAD_MEMORY
+        }) {
+            self.end_probe(now, MIN_GAIN, LONG_WINDOW);
         }
-        if stalls.explains_delay(sent_at, report.queue_delay) {
-            return;
+        let observation = self.monitor.observe_windows(self.compute_packet_time())?;
+        let Observation { horizon, short, long, has_queue, .. } = observation;
+        let was_probing = self.probe.is_some();
+        // The base delay is part of each exit time.
+        let probe =
+            self.probe.map(|it| Probe { starts_at: it.starts_at + self.monitor.base_delay, ..it });
+        let is_past_loss = self.scope == Scope::Uplink
+            && horizon < self.decrease.latest_at + SETTLE_TIME
+            && short.loss <= self.monitor.base_loss;
+        // An estimate would shed subscriptions that fill a downlink but still arrive in time.
+        let is_harmless = self.estimate_bps.is_infinite()
+            && short.least_delay < self.monitor.base_delay + MAX_HARMLESS_DELAY
+            && !observation.has_short_loss;
+        let has_symptom =
+            observation.is_standing && !is_harmless || observation.has_long_loss && !is_past_loss;
+        self.symptom_since =
+            if has_symptom { self.symptom_since.min(horizon) } else { MonotonicTime::MAX };
+        if !has_queue && !has_symptom {
+            let delivered_bps = long.compute_delivery_bps().min(self.estimate_bps);
+            (self.overload, self.highest_bps) = (None, self.highest_bps.max(delivered_bps));
         }
-        if let Some(added_delay) = self.prober.handle_report(now, &report, &mut self.estimate)
-            && sent_at >= self.episode_start
-        {
-            self.drain_until = now + DRAIN_TIMEOUT.min(added_delay * DRAIN_DIVISOR);
-            let meter = DrainMeter::new(&report, added_delay);
-            self.drain_meter.take_if(|other| meter.started_at < other.started_at);
-            self.drain_meter.get_or_insert(meter);
-        }
-        self.evaluate_drain(now, &report);
-        self.evaluate_jitter(now, &report);
-        if sent_at <= self.episode_start {
-            return;
-        }
-        let index = self.episode.partition_point(|other| other.get_send_time() <= sent_at);
-        if report.queue_delay < QUEUE_THRESHOLD {
-            self.prober.handle_empty_queue(now, sent_at);
-            self.episode_start = sent_at;
-            self.drain_until = MonotonicTime::MIN;
-            self.queue_history = QueueHistory::Abrupt;
-            self.episode.drain(..index);
-        } else {
-            self.episode.insert(index, report);
-            if let Some(index) = find_last_interruption(&self.episode, stalls) {
-                self.episode_start = self.episode[index].get_send_time();
-                self.episode.drain(..=index);
+        // A very slow bottleneck and a stall of this process also leave gaps between packets. A
+        // broadcast on the same uplink cannot wait until the cause is known.
+        let is_backlog = self.scope == Scope::Uplink
+            && observation.may_be_backlog
+            && self.cross_traffic.usual_bps < MIN_ESTIMATE_BPS
+            && long.compute_delivery_bps() > long.offered_bps * MIN_BACKLOG_DELIVERY_SHARE
+            && now > self.stalled_at + MAX_PAUSED_QUEUE_DURATION;
+        let is_filling = (observation.is_growing || observation.is_overflowing)
+            && observation.queue_duration >= self.compute_min_queue_duration(&observation)
+            && !is_harmless
+            && !is_backlog;
+
+        if self.try_undo_decrease(now, &observation) || short.is_explained {
+            if short.is_explained {
+                (self.overload, self.probe, self.changed_at) = (None, None, now);
             }
-            if self.episode.len() > MAX_EPISODE_REPORTS {
-                self.episode.remove(0);
-            }
-            if get_duration(&self.episode) >= MIN_EPISODE_DURATION {
-                self.evaluate_at = self.evaluate_at.min(now + EVALUATION_INTERVAL);
-            }
-        }
-    }
-
-    pub fn poll_timeout(&self) -> MonotonicTime {
-        self.evaluate_at.min(self.prober.timeout).min(self.loss_monitor.evaluate_at)
-    }
-
-    /// `uplink_bytes` is the total of IP bytes sent; `peer_count` excludes suspected peers.
-    pub fn handle_timeout(
-        &mut self,
-        now: MonotonicTime,
-        uplink_bytes: u64,
-        peer_count: usize,
-    ) -> Evaluation {
-        self.peer_count = peer_count;
-        if now >= self.evaluate_at {
-            self.evaluate_at = MonotonicTime::MAX;
-            return self.evaluate_episode(now, peer_count);
-        }
-        if now >= self.loss_monitor.evaluate_at {
-            return self.evaluate_loss(now, peer_count);
-        }
-        if self.prober.try_stop_sending(now) {
-            return Evaluation::FeedbackNeeded;
-        }
-        if self.prober.finish_probe(now, &mut self.estimate) {
-            return self.decrease_estimate(now, self.estimate.current_bps as f64, Duration::ZERO);
-        }
-        if now < self.prober.timeout {
-            return Evaluation::Unchanged;
-        }
-        if self.estimate.current_bps == self.estimate.limit_bps {
-            self.prober = Prober::new();
-        } else if peer_count == 0
-            || self.is_queue_occupied()
-            || self.loss_monitor.is_measuring_trial()
+        } else if let Some(probe) = probe.filter(|it| !it.is_for_symptom && horizon >= it.starts_at)
         {
-            self.prober.postpone_probe(now);
-        } else {
-            self.drain_meter = None;
-            let jitter_delay = self.jitter_delay.min(self.decrease_jitter_delay);
-            self.prober.start_probe(now, uplink_bytes, &self.estimate, jitter_delay);
-            self.restart_episode(self.prober.get_episode_start(now));
-        }
-        Evaluation::Unchanged
-    }
-
-    /// Raises the estimate if the queue emptied too fast for it before the packet of `report`.
-    fn evaluate_drain(&mut self, now: MonotonicTime, report: &DelayReport) {
-        if let Some(meter) = self.drain_meter.take_if(|meter| meter.is_drained(report))
-            && let Some(rate_bps) = meter.compute_rate_bps(report)
-            && rate_bps >= self.estimate.current_bps as f64 * FAST_DRAIN_FACTOR
-        {
-            self.estimate.increase_to(now, rate_bps, PathState::Idle);
-            self.prober = Prober::after_pause(now);
-            self.drain_until = MonotonicTime::MIN;
-        }
-    }
-
-    /// Reverts the recent decreases if the jitter that is now known explains their delay.
-    fn evaluate_jitter(&mut self, now: MonotonicTime, report: &DelayReport) {
-        self.recent_decrease.take_if(|decrease| now >= decrease.expires_at);
-        if let Some(decrease) = (self.recent_decrease)
-            .take_if(|decrease| report.jitter_delay >= decrease.required_jitter_delay)
-        {
-            self.estimate.revert_decrease(decrease.previous_bps.max(self.estimate.current_bps));
-            (self.prober, self.drain_meter) = (Prober::after_pause(now), None);
-            self.drain_until = MonotonicTime::MIN;
-            self.queue_history = QueueHistory::Abrupt;
-            self.restart_episode(now);
-        }
-    }
-
-    fn evaluate_episode(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
-        let reports = select_measurable_reports(&self.episode);
-        let duration = get_duration(reports);
-        if duration < MIN_EPISODE_DURATION {
-            return Evaluation::Unchanged;
-        }
-        let peers: BTreeSet<HostId> = reports.iter().map(|report| report.peer).collect();
-        if peers.len() < PEER_QUORUM.min(peer_count) || reports.len() < MIN_EPISODE_REPORTS {
-            return Evaluation::FeedbackNeeded;
-        }
-        let Some(measurement) = measure_episode(reports) else {
-            return Evaluation::Unchanged;
-        };
-        let jitter_delay =
-            reports.iter().map(|report| report.jitter_delay).min().unwrap_or_default();
-        // A longer episode has less noise, so a smaller deficit is significant.
-        let min_deficit = ((0.012 + jitter_delay.as_secs_f64()) / duration.as_secs_f64()).max(0.03);
-        let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
-        let is_overflowing =
-            measurement.loss_ratio >= OVERFLOW_LOSS_RATIO && self.is_queue_occupied();
-        if (is_long_queue || is_overflowing) && measurement.delivery_ratio < 1.0 - min_deficit {
-            return self.apply_measurement(now, &measurement);
-        }
-        if measurement.delivery_ratio > 1.0 + 2.0 * min_deficit
-            && duration >= 3 * MIN_EPISODE_DURATION
-        {
-            // Reports of a draining queue would cancel out later growth.
-            self.episode.drain(..self.episode.len() / 2);
-            self.queue_history = QueueHistory::Gradual;
-            return Evaluation::Unchanged;
-        }
-        if duration < MAX_EPISODE_DURATION {
-            return Evaluation::Unchanged;
-        }
-        let is_path_delay = match self.queue_history {
-            QueueHistory::Abrupt => measurement.delivery_ratio > 0.99,
-            QueueHistory::Gradual => false,
-            QueueHistory::Decreased => true,
-        };
-        if !is_long_queue {
-            self.queue_history = QueueHistory::Gradual;
-        } else if is_path_delay {
-            self.base_delay += measurement.queue_delay;
-            self.restart_episode(now);
-        } else {
-            return self.apply_measurement(now, &measurement);
-        }
-        Evaluation::Unchanged
-    }
-
-    fn evaluate_loss(&mut self, now: MonotonicTime, peer_count: usize) -> Evaluation {
-        // Loss on a single remote link may occur at its peer, and must not limit the LAN links.
-        let peer_count = if self.has_lan_peer { peer_count.max(2) } else { peer_count };
-        match self.loss_monitor.evaluate_window(now, self.estimate.current_bps, peer_count) {
-            Some(LossVerdict::Bottleneck { capacity_bps }) => {
-                if self.try_end_long_probe(now, capacity_bps, Duration::ZERO) {
-                    return Evaluation::Unchanged;
-                }
-                (self.prober, self.drain_meter) = (Prober::after_loss(now), None);
-                return self.decrease_estimate(now, capacity_bps, Duration::ZERO);
+            self.evaluate_capacity_probe(now, &observation, &probe);
+        } else if is_filling && self.try_lower_estimate(now, &observation) {
+        } else if let Some(probe) = probe {
+            self.evaluate_symptom_probe(now, &observation, &probe, is_filling);
+        } else if has_symptom {
+            if !is_backlog {
+                self.start_symptom_probe(now, &observation);
             }
-            Some(LossVerdict::Random { previous_estimate_bps }) => {
-                self.estimate.revert_decrease(previous_estimate_bps.max(self.estimate.current_bps));
-                self.drain_until = MonotonicTime::MIN;
-                self.queue_history = QueueHistory::Abrupt;
+        } else if !has_queue {
+            self.start_capacity_probe(now, &observation);
+        }
+        let has_probe_queued = was_probing && self.probe.is_none() && self.monitor.is_delayed;
+        (self.decrease.latest_at == now || has_probe_queued).then_some(short)
+    }
+
+    fn compute_min_queue_duration(&self, observation: &Observation) -> Duration {
+        match self.scope {
+            Scope::Uplink => {
+                MAX_QUEUE_DURATION.min(QUEUE_DURATION_FACTOR * observation.earlier_allowance)
             }
-            None => {}
+            // The only sender must have time to claim the queue for its uplink.
+            Scope::Downlink if self.monitor.peer_count < 2 => CONFIRMATION_DELAY,
+            Scope::Downlink if self.estimate_bps.is_finite() => Duration::ZERO,
+            Scope::Downlink if self.is_queue_shared => LONG_WINDOW,
+            Scope::Downlink => CONFIRMATION_DELAY,
         }
-        Evaluation::Unchanged
     }
 
-    fn apply_measurement(
-        &mut self,
-        now: MonotonicTime,
-        measurement: &EpisodeMeasurement,
-    ) -> Evaluation {
-        let capacity_bps = measurement.send_rate_bps * measurement.delivery_ratio.max(0.25);
-        if self.try_end_long_probe(now, capacity_bps, measurement.queue_delay) {
-            return Evaluation::Unchanged;
+    /// Undoes a recent decrease if the other ends, jitter or the end of the bottleneck explain it.
+    fn try_undo_decrease(&mut self, now: MonotonicTime, observation: &Observation) -> bool {
+        if observation.has_queue && observation.has_short_loss {
+            self.decrease.allowance = None;
         }
-        self.loss_monitor.ignore_packets_until(now);
-        let jitter_delay = self.episode.iter().map(|report| report.jitter_delay).max();
-        let decrease = self.recent_decrease.get_or_insert(RecentDecrease {
-            previous_bps: self.estimate.current_bps,
-            required_jitter_delay: Duration::ZERO,
-            expires_at: now + JITTER_MEASUREMENT_TIME,
-        });
-        decrease.required_jitter_delay = (decrease.required_jitter_delay)
-            .max(jitter_delay.unwrap_or_default() + measurement.queue_delay);
-        self.drain_meter =
-            self.episode.last().map(|report| DrainMeter::new(report, measurement.queue_delay));
-        let is_long_queue = measurement.queue_delay >= DECREASE_THRESHOLD;
-        self.prober =
-            if is_long_queue { Prober::after_delay(now) } else { Prober::after_loss(now) };
-        self.decrease_estimate(now, capacity_bps, measurement.queue_delay)
-    }
-
-    /// Returns whether a long probe caused the overload, which then has measured the sustained rate.
-    fn try_end_long_probe(
-        &mut self,
-        now: MonotonicTime,
-        capacity_bps: f64,
-        queue_delay: Duration,
-    ) -> bool {
-        if !self.prober.try_cancel_long_probe(now) {
+        if !self.was_recently_overloaded(now) {
             return false;
         }
-        self.estimate.increase_to(now, capacity_bps, PathState::Queue);
-        self.drain_until = now + DRAIN_TIMEOUT.max(queue_delay * DRAIN_DIVISOR);
-        self.loss_monitor.ignore_packets_until(now);
-        self.restart_episode(now);
+        let jitter = observation.allowance.saturating_sub(2 * self.compute_packet_time());
+        let is_jitter =
+            self.decrease.allowance.is_some_and(|it| jitter > it + DELAY_TARGET * 3 / 2);
+        // A queue also drains while its sender stalls.
+        let drain_bps = (self.monitor.series)
+            .measure_drain_bps(observation.horizon, observation.margin, self.sustained_bps)
+            .filter(|bps| *bps > FAST_DRAIN_FACTOR * self.sustained_bps)
+            .filter(|_| self.scope == Scope::Uplink && now > self.stalled_at + LONG_WINDOW);
+        if observation.short.is_explained || is_jitter {
+            self.undo_decrease(now, f64::INFINITY);
+        } else if let Some(drain_bps) = drain_bps {
+            // The queue was empty for a part of the measured bin.
+            self.undo_decrease(now, 2.0 * drain_bps);
+        }
+        !self.was_recently_overloaded(now)
+    }
+
+    fn undo_decrease(&mut self, now: MonotonicTime, max_bps: f64) {
+        self.estimate_bps = self.estimate_bps.max(self.decrease.earlier_bps.min(max_bps));
+        (self.ceiling_bps, self.overload) = (None, None);
+        self.decrease.latest_at = MonotonicTime::MIN;
+        self.monitor.restart_busy_period();
+        self.end_probe(now, capacity_probe::MAX_GAIN, Duration::ZERO);
+    }
+
+    /// Lowers the estimate to the rate at which a filling queue delivers, if that is below it.
+    fn try_lower_estimate(&mut self, now: MonotonicTime, observation: &Observation) -> bool {
+        // No estimate would slow down heartbeats, whose few samples jitter can make grow.
+        let Window { offered_bps, delay_slope, .. } = observation.busy;
+        if offered_bps < MIN_ESTIMATE_BPS * (1.0 - delay_slope) {
+            return false;
+        }
+        // A pause lowers the rate of a window that contains it, and nothing raises it by much.
+        let capacity_bps = (self.compute_capacity_bps(&observation.busy))
+            .max(UTILIZATION * self.compute_capacity_bps(&observation.short));
+        // The least of many measurements in one overload would be too low.
+        if capacity_bps * if self.overload.is_some() { MIN_GAIN } else { 1.0 } >= self.estimate_bps
+        {
+            return false;
+        }
+        // The less the growth of the delay exceeds the noise, the smaller is each step.
+        let noise = observation.allowance / 2;
+        let min_bps = self.estimate_bps * noise.div_duration_f64(noise + observation.excess_growth);
+        let is_bounded = min_bps.is_finite() && !observation.is_overflowing;
+        let allowance = match self.was_recently_overloaded(now) {
+            true => self.decrease.allowance,
+            false => Some(observation.allowance).filter(|_| self.scope == Scope::Uplink),
+        };
+        self.handle_overload(
+            now,
+            if is_bounded { capacity_bps.max(min_bps) } else { capacity_bps },
+            observation,
+        );
+        self.decrease.allowance = allowance;
         true
     }
 
-    fn decrease_estimate(
+    fn handle_overload(
         &mut self,
         now: MonotonicTime,
         capacity_bps: f64,
-        queue_delay: Duration,
-    ) -> Evaluation {
-        self.estimate.decrease_to(now, capacity_bps);
-        self.drain_until = now + DRAIN_TIMEOUT.max(queue_delay * DRAIN_DIVISOR);
-        self.decrease_jitter_delay = self.jitter_delay;
-        self.queue_history = match self.queue_history {
-            QueueHistory::Abrupt if self.jitter_delay >= QUEUE_THRESHOLD => QueueHistory::Gradual,
-            _ => QueueHistory::Decreased,
-        };
-        self.restart_episode(now);
-        Evaluation::Decreased
+        observation: &Observation,
+    ) {
+        let estimate_bps = self
+            .estimate_bps
+            .min((self.compute_utilization(observation) * capacity_bps).max(MIN_ESTIMATE_BPS));
+        if !self.was_recently_overloaded(now) {
+            if now >= self.decrease.confirm_at {
+                self.decrease.earlier_bps = self.estimate_bps;
+                self.decrease.confirm_at = now + CONFIRMATION_DELAY;
+                self.decrease.is_verified = false;
+            }
+            self.decrease_count += u64::from(estimate_bps < self.estimate_bps);
+            self.update_hold_factor(capacity_bps, observation);
+        }
+        self.ceiling_bps = Some(capacity_bps.min(self.estimate_bps / UTILIZATION));
+        (self.estimate_bps, self.sustained_bps) = (estimate_bps, capacity_bps);
+        self.overload = Some(observation.short);
+        self.decrease =
+            Decrease { latest_at: now, allowance: None, is_trial: false, ..self.decrease };
+        self.end_probe(now, MIN_GAIN, self.get_reaction_time());
     }
 
-    /// A small delay that has stood for seconds does not count, because it may last much longer.
-    fn is_queue_occupied(&self) -> bool {
-        get_duration(&self.episode) >= MIN_EPISODE_DURATION * 3
-            && self.episode.last().is_some_and(|report| {
-                report.delay_increase >= QUEUE_THRESHOLD || report.queue_delay >= DECREASE_THRESHOLD
-            })
+    /// Returns the time in which the traffic follows a lower estimate.
+    fn get_reaction_time(&self) -> Duration {
+        if self.scope == Scope::Uplink { LONG_WINDOW / 2 } else { OVERLOAD_MEMORY }
     }
 
-    fn restart_episode(&mut self, start: MonotonicTime) {
-        self.episode.clear();
-        self.episode_start = start;
+    /// Returns the delivery rate. A sender must also pace the packets that random loss takes.
+    fn measure_rate_bps(&self, window: &Window) -> f64 {
+        let random_loss = if self.scope == Scope::Uplink { self.monitor.base_loss } else { 0.0 };
+        window.compute_delivery_bps() / (1.0 - random_loss.min(window.loss))
+    }
+
+    /// Returns the rate that the usual cross traffic leaves, if the bottleneck was busy in `window`.
+    fn compute_capacity_bps(&self, window: &Window) -> f64 {
+        let rate_bps = self.measure_rate_bps(window);
+        let passed_share =
+            (1.0 - window.delay_slope.max(0.0)) * rate_bps / window.offered_bps.max(1.0);
+        // TCP slows down in a queue and catches up afterwards. Neither changes what it needs.
+        let CrossTraffic { recent_bps, usual_bps } = self.cross_traffic;
+        rate_bps + (recent_bps * passed_share - usual_bps).min(usual_bps).max(-rate_bps / 2.0)
+    }
+
+    fn compute_packet_time(&self) -> Duration {
+        Duration::from_secs_f64(MAX_IP_PACKET_BYTES as f64 * 8.0 / self.estimate_bps.max(1.0))
+    }
+
+    /// Returns a probe that starts now. A wider margin hides a slight overload for longer.
+    fn create_probe(&self, now: MonotonicTime, observation: &Observation, rate_bps: f64) -> Probe {
+        let duration = LONG_WINDOW * 4 / 5 + 3 * observation.margin.saturating_sub(DELAY_TARGET);
+        Probe {
+            rate_bps: rate_bps.min(self.limit_bps),
+            starts_at: now,
+            duration: duration.min(OVERLOAD_MEMORY),
+            is_for_symptom: false,
+            is_for_earlier_capacity: rate_bps == self.highest_bps,
+            before: observation.long,
+        }
+    }
+
+    /// Returns the newest part of the probe's time that has been reported.
+    fn summarize_probe(&self, probe: &Probe, horizon: MonotonicTime) -> Option<Window> {
+        let end = horizon.min(probe.get_end_time() - BIN_DURATION);
+        let length = (end - probe.starts_at).saturating_sub(BIN_DURATION / 2);
+        self.monitor.series.summarize_window(end, length.min(OVERLOAD_MEMORY))
+    }
+
+    fn end_probe(&mut self, now: MonotonicTime, next_gain: f64, interval: Duration) {
+        (self.probe, self.changed_at, self.probe_interval) = (None, now, interval);
+        self.gain = next_gain.clamp(MIN_GAIN, capacity_probe::MAX_GAIN);
     }
 }
-
-#[cfg(test)]
-mod tests;

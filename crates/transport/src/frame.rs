@@ -8,7 +8,7 @@ use crate::packet::{MAX_PLAINTEXT_BYTES, read_counter, write_counter};
 const PREAMBLE_BYTES: usize = 4;
 pub const MESSAGE_HEADER_BYTES: usize = 4;
 pub const FRAGMENT_HEADER_BYTES: usize = 12;
-pub const FEEDBACK_BYTES: usize = 9;
+pub const FEEDBACK_HEADER_BYTES: usize = 10;
 pub const NACK_ACK_BYTES: usize = 4;
 pub const TIMESTAMP_BITS: u32 = 29;
 
@@ -30,7 +30,9 @@ const PADDING_REQUEST: u8 = 0x60;
 const PADDING_RESPONSE: u8 = 0x70;
 const BLACK_HOLE: u8 = 0x80;
 const UPLINK_QUEUE: u8 = 0x90;
+const IDLE: u8 = 0xf0;
 const RETRANSMITTED: u8 = 0x08;
+const DOWNLINK_LIMITED: u8 = 0x01;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Preamble {
@@ -72,21 +74,68 @@ pub struct MessageFrame<'a> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Feedback {
+pub struct Feedback<'a> {
     /// The highest packet number received, truncated.
     pub highest_number: u32,
     /// Time from the arrival of that packet to the send time of this one, saturating.
     pub hold_ticks: u16,
     /// UDP payload bytes received on this connection, truncated.
     pub received_bytes: u32,
+    /// Whether the downlink of this frame's sender is a bottleneck.
+    pub is_downlink_limited: bool,
+    /// The encoded [`PacketReport`]s of consecutive packets, which end with `highest_number`.
+    pub reports: &'a [u8],
 }
 
-/// Asks the peer for padded packets, which it sends only with spare uplink.
+impl Feedback<'_> {
+    pub fn iter_reports(&self) -> impl Iterator<Item = PacketReport> + Clone {
+        let mut input = self.reports;
+        std::iter::from_fn(move || PacketReport::decode(&mut input))
+    }
+}
+
+/// What became of one packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PacketReport {
+    Lost,
+    /// The packet waited at the receiver, so its delay says nothing about the sender's uplink.
+    Received,
+    /// The one-way delay above the minimum of the path.
+    Delayed {
+        delay_ms: u16,
+    },
+}
+
+impl PacketReport {
+    /// Writes one byte, or two if the first has its high bit set.
+    pub fn encode(self, buffer: &mut Vec<u8>) {
+        let code = match self {
+            Self::Lost => 0,
+            Self::Received => 1,
+            Self::Delayed { delay_ms } => delay_ms.min(0x7ffd) + 2,
+        };
+        if code < 0x80 { buffer.put_u8(code as u8) } else { buffer.put_u16(code | 0x8000) }
+    }
+
+    fn decode(input: &mut &[u8]) -> Option<Self> {
+        let code = match input.try_get_u8().ok()? {
+            code @ ..0x80 => code.into(),
+            high => u16::from_be_bytes([high & 0x7f, input.try_get_u8().ok()?]),
+        };
+        Some(match code {
+            0 => Self::Lost,
+            1 => Self::Received,
+            _ => Self::Delayed { delay_ms: code - 2 },
+        })
+    }
+}
+
+/// Asks the peer for padded packets, which it sends only with spare uplink. It replaces the last request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PaddingRequest {
     /// From the arrival of the request to the first packet.
     pub delay_ms: u8,
-    pub duration_ms: u8,
+    pub duration_ms: u16,
     /// Includes the IP headers.
     pub rate_kbps: u16,
 }
@@ -94,7 +143,7 @@ pub struct PaddingRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Frame<'a> {
     Message(MessageFrame<'a>),
-    Feedback(Feedback),
+    Feedback(Feedback<'a>),
     Nack {
         first_number: u32,
         count: u16,
@@ -106,8 +155,12 @@ pub enum Frame<'a> {
     PaddingResponse,
     /// The full-size packets of the sender do not reach the receiver.
     BlackHole,
-    /// The sender's other link is delayed too, so the cause is not the receiver's downlink.
+    /// The sender's uplink is overloaded, so the receiver's downlink does not cause the delay.
     UplinkQueue,
+    /// The next packet follows within `factor` slow heartbeat intervals, where `factor` is 1 to 16.
+    Idle {
+        factor: u8,
+    },
 }
 
 impl<'a> Frame<'a> {
@@ -115,13 +168,17 @@ impl<'a> Frame<'a> {
         match self {
             Self::Message(message) => message.encode(buffer),
             Self::Feedback(feedback) => {
-                buffer.put_u8(FEEDBACK);
+                let flags = if feedback.is_downlink_limited { DOWNLINK_LIMITED } else { 0 };
+                buffer.put_u8(FEEDBACK | flags);
                 write_counter(buffer, feedback.highest_number);
                 buffer.put_u16(feedback.hold_ticks);
                 write_counter(buffer, feedback.received_bytes);
+                buffer.put_u8(feedback.reports.len() as u8);
+                buffer.extend_from_slice(feedback.reports);
             }
             Self::BlackHole => buffer.put_u8(BLACK_HOLE),
             Self::UplinkQueue => buffer.put_u8(UPLINK_QUEUE),
+            Self::Idle { factor } => buffer.put_u8(IDLE | (factor - 1)),
             Self::Nack { first_number, count } => {
                 buffer.put_u8(NACK);
                 write_counter(buffer, first_number);
@@ -132,7 +189,8 @@ impl<'a> Frame<'a> {
                 write_counter(buffer, first_number);
             }
             Self::PaddingRequest(request) => {
-                buffer.extend([PADDING_REQUEST, request.delay_ms, request.duration_ms]);
+                buffer.extend([PADDING_REQUEST, request.delay_ms]);
+                buffer.put_u16(request.duration_ms);
                 buffer.put_u16(request.rate_kbps);
             }
             Self::PaddingResponse => buffer.put_u8(PADDING_RESPONSE),
@@ -141,13 +199,19 @@ impl<'a> Frame<'a> {
 
     fn decode(input: &mut &'a [u8]) -> Option<Self> {
         Some(match input.try_get_u8().ok()? {
-            FEEDBACK => Self::Feedback(Feedback {
+            first if first & !DOWNLINK_LIMITED == FEEDBACK => Self::Feedback(Feedback {
                 highest_number: read_counter(input).ok()?,
                 hold_ticks: input.try_get_u16().ok()?,
                 received_bytes: read_counter(input).ok()?,
+                is_downlink_limited: first & DOWNLINK_LIMITED != 0,
+                reports: {
+                    let length = input.try_get_u8().ok()?;
+                    input.split_off(..length.into())?
+                },
             }),
             BLACK_HOLE => Self::BlackHole,
             UPLINK_QUEUE => Self::UplinkQueue,
+            first @ IDLE.. => Self::Idle { factor: first - IDLE + 1 },
             NACK => Self::Nack {
                 first_number: read_counter(input).ok()?,
                 count: input.try_get_u16().ok()?,
@@ -155,7 +219,7 @@ impl<'a> Frame<'a> {
             NACK_ACK => Self::NackAck { first_number: read_counter(input).ok()? },
             PADDING_REQUEST => Self::PaddingRequest(PaddingRequest {
                 delay_ms: input.try_get_u8().ok()?,
-                duration_ms: input.try_get_u8().ok()?,
+                duration_ms: input.try_get_u16().ok()?,
                 rate_kbps: input.try_get_u16().ok()?,
             }),
             PADDING_RESPONSE => Self::PaddingResponse,

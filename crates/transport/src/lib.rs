@@ -31,11 +31,13 @@ mod retransmission;
 mod scheduler;
 mod send_history;
 mod send_queue;
+mod shared_queue;
 mod stall_history;
 #[cfg(test)]
 mod tests;
 mod timer_table;
 mod types;
+mod uplink;
 
 pub use connection::{CONGESTED_QUEUE_DELAY, CONGESTION_MEMORY};
 pub use endpoint::Endpoint;
@@ -46,5 +48,6 @@ pub use types::{
     DatagramError, EndpointConfig, InboundMessage, LinkStatus, MessageClass, OutboundMessage,
     Transmit, TransportCounters, TransportEvent,
 };
+pub use uplink::INITIAL_UPLINK_BPS;
 #[cfg(fuzzing)]
 pub use {frame::decode_plaintext, packet::Header};

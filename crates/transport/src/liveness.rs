@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
 
 use crate::clock::StandingDelay;
 
@@ -11,6 +12,14 @@ const FAST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(24);
 /// Follows a heartbeat, so that three datagrams are due within the shortest silence timeout.
 const REPEAT_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(16);
 const SLOW_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A link is idle after this time without a message in either direction.
+const IDLE_DELAY: Duration = Duration::from_secs(2);
+/// The heartbeat interval of idle links grows by the slow one for each such number of peers, so that
+/// their total rate is bounded. See `journal/idle-links.md`.
+const PEERS_PER_IDLE_FACTOR: usize = 32;
+/// Smaller sessions have uplink to spare, and missed more frames when a quarter of their hosts failed.
+const MIN_IDLE_PEER_COUNT: usize = 128;
+const MAX_IDLE_FACTOR: usize = 16;
 const SUSPECTED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(60);
 /// Fast heartbeats after a message or the end of the promise. They reveal tail loss.
 const TRAILING_HEARTBEAT_COUNT: u8 = 3;
@@ -28,9 +37,9 @@ const TIMEOUT_DECAY_DIVISOR: u32 = 250;
 /// The most that a gap with lost packets adds to the fast timeout. One long burst predicts no
 /// other, and a longer timeout delays the repair of a real failure.
 const MAX_TIMEOUT_INCREASE_PER_LOSS: Duration = Duration::from_millis(4);
-/// After this silence on a slow link, feedback is requested, so loss alone causes no suspicion.
-const SLOW_QUERY_DELAY: Duration = Duration::from_millis(320);
-const SLOW_TIMEOUT: Duration = Duration::from_millis(700);
+/// Once a slow heartbeat is this late, feedback is requested, so loss alone causes no suspicion.
+const SLOW_QUERY_MARGIN: Duration = Duration::from_millis(70);
+const SLOW_TIMEOUT_MARGIN: Duration = Duration::from_millis(450);
 /// A probe fails after one round trip plus this margin.
 const PROBE_MARGIN: Duration = Duration::from_millis(60);
 /// Jitter that delays most packets also causes long gaps. The fast timeout and a probe therefore
@@ -54,6 +63,14 @@ const PACKETS_PER_REPORT: u8 = 8;
 const SILENCE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A longer silence is left to suspicion and repair.
 const MAX_REPORTED_SILENCE: Duration = Duration::from_millis(105);
+
+/// Returns the heartbeat interval of idle links, in slow intervals.
+pub fn compute_idle_factor(peer_count: usize) -> u8 {
+    if peer_count < MIN_IDLE_PEER_COUNT {
+        return 1;
+    }
+    (peer_count / PEERS_PER_IDLE_FACTOR).min(MAX_IDLE_FACTOR) as u8
+}
 
 /// The properties of the peer's newest packet.
 pub struct Arrival {
@@ -103,10 +120,18 @@ pub struct Liveness {
     trailing_heartbeat_count: u8,
     /// The packets that must still announce a new promise of fast heartbeats.
     announcement_count: u8,
+    /// When a message was last sent or received.
+    pub last_message_at: MonotonicTime,
+    /// The slow intervals within which the latest packet of each end has promised the next.
+    idle_factor: u8,
+    pub peer_idle_factor: u8,
+    /// The offset of idle heartbeats in their interval, in units of 2^-32. As the peers' offsets
+    /// differ, the first of them notice a failure as early as on a slow link.
+    idle_phase: u32,
 }
 
 impl Liveness {
-    pub fn new(now: MonotonicTime) -> Self {
+    pub fn new(now: MonotonicTime, peer: HostId) -> Self {
         Self {
             sends_fast_heartbeats: false,
             receives_fast_heartbeats: false,
@@ -127,6 +152,11 @@ impl Liveness {
             last_sent_bare: false,
             trailing_heartbeat_count: TRAILING_HEARTBEAT_COUNT,
             announcement_count: 0,
+            last_message_at: now,
+            idle_factor: 1,
+            peer_idle_factor: 1,
+            // The golden ratio spreads any run of consecutive IDs evenly.
+            idle_phase: peer.0.wrapping_mul(0x9e37_79b9),
         }
     }
 
@@ -152,8 +182,34 @@ impl Liveness {
         if self.receives_fast_heartbeats {
             FAST_HEARTBEAT_INTERVAL
         } else {
-            SLOW_HEARTBEAT_INTERVAL
+            self.get_peer_slow_interval()
         }
+    }
+
+    fn get_peer_slow_interval(&self) -> Duration {
+        SLOW_HEARTBEAT_INTERVAL * self.peer_idle_factor.into()
+    }
+
+    fn get_query_time(&self) -> MonotonicTime {
+        self.silence_start + self.get_peer_slow_interval() + SLOW_QUERY_MARGIN
+    }
+
+    fn is_idle(&self, time: MonotonicTime) -> bool {
+        !(self.sends_fast_heartbeats || self.receives_fast_heartbeats || self.is_suspected())
+            && time >= self.last_message_at + IDLE_DELAY
+    }
+
+    /// Returns the number of slow intervals within which the packet that is sent now promises the next.
+    pub fn promise_idle_factor(&mut self, now: MonotonicTime, max_factor: u8) -> u8 {
+        self.idle_factor = if self.is_idle(now) { max_factor } else { 1 };
+        self.idle_factor
+    }
+
+    fn get_idle_heartbeat_delay(&self) -> Duration {
+        let interval_us = to_microseconds(SLOW_HEARTBEAT_INTERVAL * self.idle_factor.into());
+        let phase_us = (interval_us * i64::from(self.idle_phase)) >> 32;
+        let elapsed_us = (self.last_sent_at.0 - phase_us).rem_euclid(interval_us);
+        Duration::from_micros((interval_us - elapsed_us) as u64)
     }
 
     pub fn needs_feedback(&self) -> bool {
@@ -198,6 +254,7 @@ impl Liveness {
             self.record_queue_delay(now, queue_delay);
         }
         self.receives_fast_heartbeats = arrival.fast_heartbeats;
+        self.peer_idle_factor = 1;
         self.last_received_at = now;
         self.silence_start = now;
         self.silent = false;
@@ -249,7 +306,7 @@ impl Liveness {
         self.silent |= now >= self.get_silence_deadline();
         self.heartbeat_overdue |= self.receives_fast_heartbeats
             && now + FAST_HEARTBEAT_INTERVAL >= self.get_silence_deadline();
-        self.querying |= now >= self.silence_start + SLOW_QUERY_DELAY;
+        self.querying |= now >= self.get_query_time();
         if let Some(probe) = &mut self.probe {
             probe.failed |= now >= probe.deadline;
         }
@@ -265,7 +322,7 @@ impl Liveness {
             timeout = timeout.min(self.get_silence_deadline());
         }
         if !self.querying {
-            timeout = timeout.min(self.silence_start + SLOW_QUERY_DELAY);
+            timeout = timeout.min(self.get_query_time());
         }
         timeout.min(self.get_silence_report_time())
     }
@@ -281,6 +338,8 @@ impl Liveness {
             FAST_HEARTBEAT_INTERVAL
         } else if self.is_unresponsive() {
             SUSPECTED_HEARTBEAT_INTERVAL
+        } else if self.idle_factor > 1 && self.is_idle(self.last_sent_at) {
+            self.get_idle_heartbeat_delay()
         } else {
             SLOW_HEARTBEAT_INTERVAL
         };
@@ -306,7 +365,7 @@ impl Liveness {
             + if self.receives_fast_heartbeats {
                 self.fast_timeout + self.delay_margin
             } else {
-                SLOW_TIMEOUT
+                self.get_peer_slow_interval() + SLOW_TIMEOUT_MARGIN
             }
     }
 }

@@ -34,7 +34,7 @@ pub struct Pacer {
 }
 
 impl Pacer {
-    pub fn new(now: MonotonicTime, limit_bps: u64) -> Self {
+    pub fn new(now: MonotonicTime, rate_bps: u64, limit_bps: Option<u64>) -> Self {
         let mut pacer = Self {
             bytes_per_microsecond: 0.0,
             capacity_bytes: 0.0,
@@ -44,7 +44,7 @@ impl Pacer {
             window: RateWindow::new(now, limit_bps),
             message_due_at: MonotonicTime::MAX,
         };
-        pacer.refill_tokens(now, limit_bps);
+        pacer.refill_tokens(now, rate_bps);
         pacer
     }
 

@@ -4,55 +4,33 @@ use std::ops::{AddAssign, SubAssign};
 
 use crate::MessageClass;
 
-/// Estimated IP bytes. `Advisory` messages are bounded by their count instead.
+/// Estimated IP bytes by class. `Advisory` messages are bounded by their count instead.
 #[derive(Clone, Copy, Default)]
-pub struct QueuedBytes {
-    control: usize,
-    audio: usize,
-    video: usize,
-    /// The part of the three classes that newer messages pass.
-    pub deferred: usize,
-}
+pub struct QueuedBytes([usize; MessageClass::Advisory as usize]);
 
 impl QueuedBytes {
-    pub fn for_message(class: MessageClass, ip_bytes: usize, is_deferred: bool) -> Self {
-        let count_if = |is_counted: bool| if is_counted { ip_bytes } else { 0 };
-        Self {
-            control: count_if(class == MessageClass::Control),
-            audio: count_if(class == MessageClass::Audio),
-            video: count_if(class == MessageClass::Video),
-            deferred: count_if(is_deferred),
-        }
+    pub fn for_message(class: MessageClass, ip_bytes: usize) -> Self {
+        Self(std::array::from_fn(|index| if index == class as usize { ip_bytes } else { 0 }))
     }
 
     pub fn get_class_total(&self, class: MessageClass) -> usize {
-        match class {
-            MessageClass::Control => self.control,
-            MessageClass::Audio => self.audio,
-            MessageClass::Video => self.video,
-            MessageClass::Advisory => 0,
-        }
+        self.0.get(class as usize).copied().unwrap_or(0)
     }
 
-    pub fn get_total(&self) -> usize {
-        self.control + self.audio + self.video
+    /// Returns the bytes that are sent before a new message of `class`.
+    pub fn sum_up_to(&self, class: MessageClass) -> usize {
+        self.0.iter().take(class as usize + 1).sum()
     }
 }
 
 impl AddAssign for QueuedBytes {
     fn add_assign(&mut self, other: Self) {
-        self.control += other.control;
-        self.audio += other.audio;
-        self.video += other.video;
-        self.deferred += other.deferred;
+        self.0.iter_mut().zip(other.0).for_each(|(total, bytes)| *total += bytes);
     }
 }
 
 impl SubAssign for QueuedBytes {
     fn sub_assign(&mut self, other: Self) {
-        self.control -= other.control;
-        self.audio -= other.audio;
-        self.video -= other.video;
-        self.deferred -= other.deferred;
+        self.0.iter_mut().zip(other.0).for_each(|(total, bytes)| *total -= bytes);
     }
 }

@@ -39,8 +39,8 @@ pub struct RateWindow {
 }
 
 impl RateWindow {
-    pub fn new(now: MonotonicTime, limit_bps: u64) -> Self {
-        let rate_bytes = limit_bps as f64 / 8.0;
+    pub fn new(now: MonotonicTime, limit_bps: Option<u64>) -> Self {
+        let rate_bytes = limit_bps.unwrap_or(u64::MAX) as f64 / 8.0;
         let limit_bytes = (rate_bytes * LIMIT_FACTOR).min(rate_bytes - MIN_MARGIN_BYTES) as usize;
         Self {
             limit_bytes: limit_bytes.max(MAX_IP_PACKET_BYTES),

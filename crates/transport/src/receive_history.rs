@@ -1,12 +1,12 @@
 //! The replay window of a connection and the feedback that reports its arrivals.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
-use crate::clock::to_ticks;
-use crate::estimator::QUEUE_THRESHOLD;
-use crate::frame::Feedback;
+use crate::clock::{QUEUE_THRESHOLD, to_ticks};
+use crate::frame::{FEEDBACK_HEADER_BYTES, Feedback, Frame, PacketReport, get_free_bytes};
 use crate::loss_window::LossWindow;
 
 const WINDOW_WORDS: usize = 32;
@@ -17,6 +17,8 @@ const FEEDBACK_INTERVAL: Duration = Duration::from_millis(100);
 const CONGESTED_FEEDBACK_INTERVAL: Duration = Duration::from_millis(25);
 /// A queue must persist this long to cause feedback. A batch read after a stall does not.
 const MIN_QUEUE_DURATION: Duration = Duration::from_millis(10);
+/// At two bytes each, this many reports fit one frame. They make it due, and older ones are omitted.
+const MAX_REPORT_COUNT: usize = 127;
 
 pub struct ReceiveHistory {
     /// One more than the highest packet number received.
@@ -29,7 +31,12 @@ pub struct ReceiveHistory {
     /// Arrival of the first of the consecutive packets that met a queue.
     queued_since: Option<MonotonicTime>,
     feedback_sent_at: MonotonicTime,
-    has_unreported_packet: bool,
+    /// Of the packets since the last feedback, which directly precede `next_number`.
+    reports: VecDeque<PacketReport>,
+    /// Reordered packets that were counted as lost. As many later gaps are not.
+    late_count: usize,
+    /// The packets that count as lost directly before the latest one.
+    pub lost_count: usize,
     /// Whether feedback must be sent at once.
     pub feedback_required: bool,
     pub losses: LossWindow,
@@ -48,7 +55,9 @@ impl ReceiveHistory {
             highest_received_at: Some(now),
             queued_since: None,
             feedback_sent_at: MonotonicTime::MIN,
-            has_unreported_packet: false,
+            reports: VecDeque::new(),
+            late_count: 0,
+            lost_count: 0,
             feedback_required: false,
             losses: LossWindow::new(),
         }
@@ -70,9 +79,19 @@ impl ReceiveHistory {
             }
             self.next_number = number + 1;
             self.highest_received_at = Some(now);
-            self.has_unreported_packet = true;
+            let gap_count = skipped_count.min(MAX_REPORT_COUNT as i64) as usize;
+            let reordered_count = gap_count.min(self.late_count);
+            self.late_count -= reordered_count;
+            self.lost_count = gap_count - reordered_count;
+            self.reports.extend(std::iter::repeat_n(PacketReport::Received, reordered_count));
+            self.reports.extend(std::iter::repeat_n(PacketReport::Lost, self.lost_count));
+            self.reports.push_back(PacketReport::Received);
+            self.reports.drain(..self.reports.len().saturating_sub(MAX_REPORT_COUNT));
+            self.feedback_required |= self.reports.len() == MAX_REPORT_COUNT;
         } else if number < self.next_number - WINDOW_PACKETS || self.window[word] & mask != 0 {
             return false;
+        } else {
+            (self.late_count, self.lost_count) = (MAX_REPORT_COUNT.min(self.late_count + 1), 0);
         }
         self.window[word] |= mask;
         self.losses.record_packet(now, skipped_count);
@@ -85,7 +104,15 @@ impl ReceiveHistory {
         self.highest_received_at = None;
     }
 
-    pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
+    pub fn record_queue_delay(&mut self, now: MonotonicTime, number: i64, queue_delay: Duration) {
+        let delay_ms = queue_delay.as_millis().try_into().unwrap_or(u16::MAX);
+        let index = self.reports.len().checked_sub((self.next_number - number) as usize);
+        if let Some(report) = index
+            .map(|index| &mut self.reports[index])
+            .filter(|report| **report != PacketReport::Lost)
+        {
+            *report = PacketReport::Delayed { delay_ms };
+        }
         if queue_delay < QUEUE_THRESHOLD {
             // Without this report, the sender would take separate stalls for one standing queue.
             let queued_since = self.queued_since.take();
@@ -100,21 +127,33 @@ impl ReceiveHistory {
             queue_duration >= MIN_QUEUE_DURATION && now - self.feedback_sent_at >= interval;
     }
 
-    /// Returns feedback if it is required or the periodic one is due.
-    pub fn take_feedback(&mut self, now: MonotonicTime) -> Option<Feedback> {
-        let is_due = self.has_unreported_packet && now >= self.feedback_sent_at + FEEDBACK_INTERVAL;
-        if !self.feedback_required && !is_due {
-            return None;
+    /// Appends feedback if it is required or the periodic one is due, and it fits.
+    pub fn write_feedback(
+        &mut self,
+        now: MonotonicTime,
+        is_downlink_limited: bool,
+        plaintext: &mut Vec<u8>,
+    ) {
+        let is_due = !self.reports.is_empty() && now >= self.feedback_sent_at + FEEDBACK_INTERVAL;
+        let free_bytes = get_free_bytes(plaintext);
+        if !(self.feedback_required || is_due)
+            || free_bytes < FEEDBACK_HEADER_BYTES + 2 * self.reports.len()
+        {
+            return;
         }
         self.feedback_required = false;
-        self.has_unreported_packet = false;
         self.feedback_sent_at = now;
+        let mut reports = Vec::with_capacity(2 * self.reports.len());
+        self.reports.drain(..).for_each(|report| report.encode(&mut reports));
         let hold_ticks =
             self.highest_received_at.map_or(i64::MAX, |time| to_ticks(now) - to_ticks(time));
-        Some(Feedback {
+        Frame::Feedback(Feedback {
             highest_number: (self.next_number - 1) as u32,
             hold_ticks: u16::try_from(hold_ticks).unwrap_or(u16::MAX),
             received_bytes: self.received_bytes,
+            is_downlink_limited,
+            reports: &reports,
         })
+        .encode(plaintext);
     }
 }

@@ -87,12 +87,11 @@ impl ResendTarget<'_> {
         let mut queued = QueuedMessage { speculative, replaces_original, ..cached.queued.clone() };
         queued.message.retransmitted = true;
         let is_media = queued.message.class != MessageClass::Control;
-        queued.message.send_by =
-            if is_media && (queued.is_deferred() || self.loss_permille >= HEAVY_LOSS_PERMILLE) {
-                queued.message.expires_at
-            } else {
-                queued.message.send_by - RESEND_LEAD
-            };
+        if is_media && self.loss_permille >= HEAVY_LOSS_PERMILLE {
+            queued.defer_message();
+        } else {
+            queued.message.send_by = queued.message.send_by - RESEND_LEAD;
+        }
         self.queue.push_message(queued);
         cached.latest_arrival_time = self.arrival_time;
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use crate::frame::{Feedback, PacketReport};
 use crate::packet::{COUNTER_BITS, MAX_DATAGRAM_BYTES, expand_truncated};
 
 pub const PACKET_RETENTION: Duration = Duration::from_secs(2);
@@ -24,6 +25,7 @@ pub const MAX_SMALL_DATAGRAM_BYTES: i64 = 548;
 pub struct SentPacket {
     pub sent_at: MonotonicTime,
     pub is_full: bool,
+    pub ip_bytes: u16,
     /// UDP payload bytes sent on this connection, up to and including this packet.
     connection_bytes: i64,
     /// The same for the count of packets of `MAX_DATAGRAM_BYTES`.
@@ -36,9 +38,7 @@ pub struct SentPacket {
 
 /// The outcome of the packets between two consecutive feedback frames.
 pub struct DeliveryInterval {
-    pub started_at: MonotonicTime,
     pub last_packet: SentPacket,
-    pub sent_bytes: i64,
     pub full_packet_count: i64,
     pub large_packet_bytes: i64,
     /// Negative if packets that an earlier interval counted as lost were reordered.
@@ -71,6 +71,7 @@ impl SendHistory {
             last_reported: SentPacket {
                 sent_at: now,
                 is_full: false,
+                ip_bytes: 0,
                 connection_bytes: 0,
                 full_packet_count: 0,
                 large_packet_bytes: 0,
@@ -82,7 +83,13 @@ impl SendHistory {
         }
     }
 
-    pub fn record_packet(&mut self, now: MonotonicTime, datagram_bytes: usize, uplink_bytes: u64) {
+    pub fn record_packet(
+        &mut self,
+        now: MonotonicTime,
+        datagram_bytes: usize,
+        ip_bytes: usize,
+        uplink_bytes: u64,
+    ) {
         self.next_number += 1;
         self.sent_bytes += datagram_bytes as i64;
         let is_full = datagram_bytes == MAX_DATAGRAM_BYTES;
@@ -93,6 +100,7 @@ impl SendHistory {
         self.packets.push_back(SentPacket {
             sent_at: now,
             is_full,
+            ip_bytes: ip_bytes as u16,
             connection_bytes: self.sent_bytes,
             full_packet_count: self.full_packet_count,
             large_packet_bytes: self.large_packet_bytes,
@@ -120,6 +128,36 @@ impl SendHistory {
         first_number..first_number + count as i64
     }
 
+    /// Returns `None` if the packet has been acknowledged or its record is gone.
+    fn find_packet(&self, number: i64) -> Option<&SentPacket> {
+        self.packets.get(self.find_index(number)?)
+    }
+
+    /// Returns the unacknowledged packets that `feedback` reports, up to `highest_number`.
+    pub fn iter_reported_packets(
+        &self,
+        highest_number: i64,
+        feedback: &Feedback,
+    ) -> impl Iterator<Item = (&SentPacket, PacketReport)> {
+        let first_number = highest_number + 1 - feedback.iter_reports().count() as i64;
+        let reports = (first_number..).zip(feedback.iter_reports());
+        reports.filter_map(|(number, report)| Some((self.find_packet(number)?, report)))
+    }
+
+    /// Returns whether `feedback` reports a lost full packet, and delays only of smaller ones.
+    pub fn passes_no_full_packet(&self, highest_number: i64, feedback: &Feedback) -> bool {
+        let iter_reports = || self.iter_reported_packets(highest_number, feedback);
+        let iter_arrivals =
+            || iter_reports().filter(|(_, report)| matches!(report, PacketReport::Delayed { .. }));
+        iter_reports().any(|(packet, report)| packet.is_full && report == PacketReport::Lost)
+            && iter_arrivals().next().is_some()
+            && iter_arrivals().all(|(packet, _)| !packet.is_full)
+    }
+
+    fn find_index(&self, number: i64) -> Option<usize> {
+        usize::try_from(number - self.next_number + self.packets.len() as i64).ok()
+    }
+
     /// Applies feedback for the packet `number`. Returns `None` if its record is gone.
     pub fn acknowledge_packet(
         &mut self,
@@ -127,7 +165,7 @@ impl SendHistory {
         received_bytes: u32,
     ) -> Option<DeliveryInterval> {
         self.acknowledged_number = self.acknowledged_number.max(number);
-        let index = usize::try_from(number - self.next_number + self.packets.len() as i64).ok()?;
+        let index = self.find_index(number)?;
         let last_packet = *self.packets.get(index)?;
         self.packets.drain(..=index);
         let previous = std::mem::replace(&mut self.last_reported, last_packet);
@@ -149,9 +187,7 @@ impl SendHistory {
         self.window_lost_bytes -= self.window_lost_bytes.signum();
         self.window_sent_bytes -= excess_bytes;
         Some(DeliveryInterval {
-            started_at: previous.sent_at,
             last_packet,
-            sent_bytes,
             full_packet_count: last_packet.full_packet_count - previous.full_packet_count,
             large_packet_bytes: last_packet.large_packet_bytes - previous.large_packet_bytes,
             lost_bytes,

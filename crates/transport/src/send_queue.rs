@@ -1,10 +1,12 @@
 //! The messages that wait for the uplink on one connection.
 
-use std::cmp::Ordering;
-use std::collections::{BinaryHeap, VecDeque};
+mod run_queue;
+
+use std::collections::VecDeque;
 
 use trackmesh_protocol::time::MonotonicTime;
 
+use self::run_queue::RunQueue;
 use crate::clock::to_ticks;
 use crate::frame::{
     FRAGMENT_HEADER_BYTES, Fragment, Frame, MESSAGE_HEADER_BYTES, MessageFrame, get_free_bytes,
@@ -37,20 +39,23 @@ impl QueuedMessage {
         self.message.body.len() + ESTIMATED_OVERHEAD_BYTES
     }
 
-    /// A deferred message has its expiry as `send_by`, so newer ones pass it.
-    pub fn is_deferred(&self) -> bool {
-        self.message.send_by == self.message.expires_at
+    /// Lets all newer messages of its class pass this one. `Video` becomes `BestEffort`.
+    pub fn defer_message(&mut self) {
+        self.message.send_by = self.message.expires_at;
+        if self.message.class == MessageClass::Video {
+            self.message.class = MessageClass::BestEffort;
+        }
     }
 
     /// Defers the message if it is `Video` and its body matches `predicate`.
     pub fn defer_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
         if self.message.class == MessageClass::Video && predicate(&self.message.body) {
-            self.message.send_by = self.message.expires_at;
+            self.defer_message();
         }
     }
 
     fn measure_queued_bytes(&self) -> QueuedBytes {
-        QueuedBytes::for_message(self.message.class, self.estimate_ip_bytes(), self.is_deferred())
+        QueuedBytes::for_message(self.message.class, self.estimate_ip_bytes())
     }
 
     /// Appends the frame to `plaintext`, or returns `false` if it does not fit.
@@ -74,30 +79,11 @@ impl QueuedMessage {
     }
 }
 
-/// Reversed, because `BinaryHeap` returns its greatest element.
-impl Ord for QueuedMessage {
-    fn cmp(&self, other: &Self) -> Ordering {
-        other.get_priority().cmp(&self.get_priority())
-    }
-}
-
-impl PartialOrd for QueuedMessage {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for QueuedMessage {
-    fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
-    }
-}
-
-impl Eq for QueuedMessage {}
-
 #[derive(Default)]
 pub struct SendQueue {
-    reliable: BinaryHeap<QueuedMessage>,
+    planned: RunQueue,
+    /// Separate, so that these messages also expire behind a standing queue of planned ones.
+    best_effort: RunQueue,
     /// Sorted by `expires_at`.
     advisory: VecDeque<QueuedMessage>,
     pub queued_bytes: QueuedBytes,
@@ -115,24 +101,26 @@ impl SendQueue {
             self.advisory.insert(index, queued);
         } else {
             self.queued_bytes += queued.measure_queued_bytes();
-            self.reliable.push(queued);
+            let is_best_effort = queued.message.class == MessageClass::BestEffort;
+            let queue = if is_best_effort { &mut self.best_effort } else { &mut self.planned };
+            queue.push_message(queued);
         }
     }
 
     pub fn peek_reliable(&self) -> Option<&QueuedMessage> {
-        self.reliable.peek()
+        self.planned.peek_message().or_else(|| self.best_effort.peek_message())
     }
 
     pub fn pop_reliable(&mut self) -> Option<QueuedMessage> {
-        let queued = self.reliable.pop()?;
+        let queued = self.planned.pop_message().or_else(|| self.best_effort.pop_message())?;
         self.queued_bytes -= queued.measure_queued_bytes();
         Some(queued)
     }
 
     /// Defers the `Video` messages whose body matches `predicate`.
     pub fn defer_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
-        self.queued_bytes = QueuedBytes::default();
-        for mut queued in std::mem::take(&mut self.reliable) {
+        for mut queued in std::mem::take(&mut self.planned).into_messages() {
+            self.queued_bytes -= queued.measure_queued_bytes();
             queued.defer_video(&predicate);
             self.push_message(queued);
         }
@@ -141,9 +129,13 @@ impl SendQueue {
     /// Drops leading messages that expire before `arrival_time` and returns their count.
     pub fn drop_expired(&mut self, arrival_time: MonotonicTime) -> u64 {
         let mut dropped_count = 0;
-        while self.peek_reliable().is_some_and(|queued| queued.message.expires_at < arrival_time) {
-            self.pop_reliable();
-            dropped_count += 1;
+        for queue in [&mut self.planned, &mut self.best_effort] {
+            while queue.peek_message().is_some_and(|it| it.message.expires_at < arrival_time)
+                && let Some(queued) = queue.pop_message()
+            {
+                self.queued_bytes -= queued.measure_queued_bytes();
+                dropped_count += 1;
+            }
         }
         dropped_count
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
 
-use crate::estimator::QUEUE_THRESHOLD;
+use crate::clock::QUEUE_THRESHOLD;
 use crate::pacer::MAX_LATENESS;
 use crate::send_history::PACKET_RETENTION;
 

@@ -3,12 +3,13 @@
 mod black_hole;
 mod clock;
 mod delivery;
+mod downlink;
 mod estimator;
 mod handshake;
+mod idle_links;
 mod liveness;
 mod loss_bursts;
 mod malformed;
 mod network;
-mod path_pauses;
 mod scheduling;
 mod workload;

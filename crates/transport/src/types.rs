@@ -17,19 +17,21 @@ pub struct EndpointConfig {
     pub incarnation: Incarnation,
     pub private_key: PrivateKey,
     pub session: String,
-    /// Upper bound on the IP bits sent in any one second.
-    pub uplink_limit_bps: u64,
+    /// Upper bound on the IP bits sent in any one second. Without it, probes find the capacity.
+    pub uplink_limit_bps: Option<u64>,
     /// Source of the ephemeral keys. Outside simulation it must be secret and fresh per start.
     pub seed: [u8; 32],
 }
 
-/// `Control`, `Audio` and `Video` are sent in that strict priority, earliest `send_by` first
+/// `Control` to `BestEffort` are sent in that strict priority, earliest `send_by` first
 /// within a class, and are retransmitted until `expires_at`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MessageClass {
     Control,
     Audio,
     Video,
+    /// Traffic outside the plan. It is sent only while no link has a message of a higher class.
+    BestEffort,
     /// Never retransmitted. Packed into the next datagram with space, or sent at `expires_at`.
     Advisory,
 }

@@ -1,23 +1,39 @@
-/** @import { AudioRequest, MixerRequest, TrackAddress } from "../messages.js" */
+/** @import { AudioReply, AudioRequest, MixerRequest } from "../messages.js" */
+import { FrameReceiver, NO_RECEPTION } from "../frame-receiver.js";
 import { AudioSource } from "./source.js";
 
 const TIMER_INTERVAL_MS = 250;
 /** After a stall this long, what waits in the sockets and in the mixer is past its playout time. */
 const MIN_STALL_MS = 1500;
 
-/** @type {TrackAddress[]} */
-let currentAddresses = [];
+let reception = NO_RECEPTION;
 let lastRunMs = performance.now();
-/** @type {Map<string, AudioSource>} By track. */
-const sources = new Map();
 /** @type {(request: MixerRequest, transfer?: Transferable[]) => void} */
 let sendToMixer;
+const sendReply = (/** @type {AudioReply} */ reply) => self.postMessage(reply);
+const receiver = new FrameReceiver(
+  (track, reader) =>
+    new AudioSource(reader, {
+      onStart: (timestampUs) => sendReply({ type: "start", track, timestampUs }),
+      onChunk: (chunk) => {
+        if (discardBacklog()) return;
+        const buffers = chunk.channels.map(({ buffer }) => buffer);
+        sendToMixer({ type: "chunk", track, chunk }, buffers);
+      },
+      onClose: () => {
+        sendReply({ type: "end", track });
+        sendToMixer({ type: "remove", track });
+      },
+    }),
+  (statuses) => sendReply({ type: "statuses", statuses }),
+);
 
 self.onmessage = (/** @type {MessageEvent<AudioRequest>} */ { data: request }) => {
   if (request.type === "open") {
     sendToMixer = (message, transfer) => request.mixerPort.postMessage(message, { transfer });
   } else {
-    setTracks(request.addresses);
+    reception = request.reception;
+    receiver.setReception(reception);
   }
 };
 
@@ -30,31 +46,6 @@ setInterval(discardBacklog, TIMER_INTERVAL_MS);
 function discardBacklog() {
   const hasStalled = performance.now() - lastRunMs >= MIN_STALL_MS;
   lastRunMs = performance.now();
-  if (hasStalled) [[], currentAddresses].forEach(setTracks);
+  if (hasStalled) for (const next of [NO_RECEPTION, reception]) receiver.setReception(next);
   return hasStalled;
-}
-
-/** @param {TrackAddress[]} addresses */
-function setTracks(addresses) {
-  currentAddresses = addresses;
-  for (const [track, source] of sources) {
-    if (addresses.some((address) => address.track === track)) continue;
-    source.close();
-    sources.delete(track);
-    sendToMixer({ type: "remove", track });
-  }
-  for (const address of addresses.filter(({ track }) => !sources.has(track))) {
-    const source = new AudioSource(
-      address,
-      (chunk) => {
-        if (discardBacklog()) return;
-        sendToMixer(
-          { type: "chunk", track: address.track, chunk },
-          chunk.channels.map(({ buffer }) => buffer),
-        );
-      },
-      (status) => self.postMessage(status),
-    );
-    sources.set(address.track, source);
-  }
 }

@@ -1,15 +1,8 @@
 /** @import { MixerRequest } from "../messages.js" */
+import { OutputStage } from "./output-stage.js";
 import { PlayoutBuffer } from "./playout-buffer.js";
 
-/** After a peak, the limiter's gain recovers with this time constant. */
-const LIMITER_RELEASE_SECONDS = 0.2;
-/**
- * An inaudible constant of -66 dBFS. Chromium takes a page below -72 dBFS to be silent, and OBS
- * then stops capturing it until the next sound, whose beginning is lost.
- */
-const DC_OFFSET = 2 ** -11;
-
-/** Sums all tracks at their timestamps, and limits the sum so that it does not clip. */
+/** Sums all tracks at their timestamps. */
 class Mixer extends AudioWorkletProcessor {
   /** @type {Map<string, PlayoutBuffer>} By track. */
   #buffers = new Map();
@@ -17,7 +10,7 @@ class Mixer extends AudioWorkletProcessor {
   #mixedTracks = [];
   /** The playout clock minus the audio context's time. */
   #clockOffsetUs = -Infinity;
-  #limiterGain = 1;
+  #outputStage = new OutputStage();
 
   constructor() {
     super();
@@ -29,13 +22,12 @@ class Mixer extends AudioWorkletProcessor {
    * @param {Float32Array[][]} outputs
    */
   process(_inputs, [channels]) {
-    for (const samples of channels) samples.fill(DC_OFFSET);
     const playoutUs = this.#getPlayoutUs();
     if (Number.isFinite(playoutUs)) {
       for (const track of this.#mixedTracks)
         this.#buffers.get(track)?.mixSamples(channels, sampleRate, playoutUs);
-      this.#limitPeaks(channels);
     }
+    this.#outputStage.processSamples(channels, sampleRate);
     return true;
   }
 
@@ -57,20 +49,6 @@ class Mixer extends AudioWorkletProcessor {
       const buffer = this.#buffers.get(request.track) ?? new PlayoutBuffer();
       this.#buffers.set(request.track, buffer);
       buffer.appendChunk(request.chunk, this.#getPlayoutUs());
-    }
-  }
-
-  /** @param {Float32Array[]} channels */
-  #limitPeaks([left, right]) {
-    const releaseWeight = 1 / (LIMITER_RELEASE_SECONDS * sampleRate);
-    for (let index = 0; index < left.length; index++) {
-      const peak = Math.max(Math.abs(left[index]), Math.abs(right[index]));
-      this.#limiterGain = Math.min(
-        this.#limiterGain + (1 - this.#limiterGain) * releaseWeight,
-        1 / peak,
-      );
-      left[index] *= this.#limiterGain;
-      right[index] *= this.#limiterGain;
     }
   }
 }

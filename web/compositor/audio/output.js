@@ -1,87 +1,82 @@
-/** @import { AudioRequest, MixerRequest, Playback } from "../messages.js" */
+/** @import { AudioReply, MixerRequest, Playback } from "../messages.js" */
+/** @import { Selection } from "../selection.js" */
+import { MixSelector } from "./mix-selector.js";
+import { AudioPipeline } from "./pipeline.js";
 
-/** Plays the mix. Samples pass from a decoding worker to the mixer without touching this thread. */
+const TAKE_TIMER_INTERVAL_MS = 5;
+
+/** Plays the program's mix, at the delay of its pictures. */
 export class AudioOutput {
-  #context = new AudioContext({ sampleRate: 48_000 });
-  /** @type {Worker | undefined} Absent after an uncaught exception or a failed load. */
-  #worker;
-  /** @type {string[]} */
-  #decodedTracks = [];
-  /** @type {AudioWorkletNode | undefined} */
-  #mixer;
+  /** @type {AudioPipeline<MixerRequest>} */
+  #pipeline = new AudioPipeline(new URL("./", import.meta.url), "interactive", {
+    onWorkerReply: (reply) => this.#handleReply(reply),
+    onWorkerFailure: () => this.#mixSelector.startsUs.clear(),
+  });
+  #mixSelector = new MixSelector();
+  /** @type {Selection | undefined} */
+  #selection;
+  #serializedMix = "";
+  #takeTimer = 0;
   #playback;
+  #isLayoutPending;
 
-  /** @param {Playback} playback */
-  constructor(playback) {
+  /**
+   * @param {Playback} playback
+   * @param {() => boolean} isLayoutPending
+   */
+  constructor(playback, isLayoutPending) {
     this.#playback = playback;
-    addEventListener("click", () => this.#context.resume());
+    this.#isLayoutPending = isLayoutPending;
   }
 
-  /** True while the browser's autoplay policy keeps the page silent. */
-  get isBlocked() {
-    return this.#context.state === "suspended";
+  get context() {
+    return this.#pipeline.context;
   }
 
-  async startMixer() {
-    await this.#context.audioWorklet.addModule(new URL("mixer-worklet.js", import.meta.url));
-    this.#mixer = new AudioWorkletNode(this.#context, "mixer", {
-      numberOfInputs: 0,
-      outputChannelCount: [2],
-    });
-    this.#mixer.connect(this.#context.destination);
-    this.#startWorker();
+  async start() {
+    await this.#pipeline.start();
   }
 
-  /**
-   * Standby tracks are decoded too, because a sample arrives `delay_ms` before it is due.
-   *
-   * @param {string[]} tracks
-   * @param {string[]} standbyTracks
-   */
-  setTracks(tracks, standbyTracks) {
-    this.#sendToMixer({ type: "mix", tracks });
-    this.#decodedTracks = [...tracks, ...standbyTracks];
-    this.#sendTracks();
+  /** @param {Selection | undefined} selection Undefined stops all tracks. */
+  applySelection(selection) {
+    const { clock, delayMs } = this.#playback;
+    this.#selection = selection;
+    this.#mixSelector.applySelection(selection, clock.getPlayoutUs() + delayMs * 1000);
+    this.#serializedMix = "";
+    this.#updateMix();
   }
 
-  #sendTracks() {
-    const addresses = this.#decodedTracks.map(this.#playback.getAddress);
-    this.#sendToWorker({ type: "tracks", addresses });
+  #updateMix() {
+    this.#mixSelector.advanceTime(this.#playback.clock.getPlayoutUs(), this.#isLayoutPending());
+    const { mixedTracks, isPending } = this.#mixSelector;
+    clearTimeout(this.#takeTimer);
+    if (isPending) this.#takeTimer = setTimeout(() => this.#updateMix(), TAKE_TIMER_INTERVAL_MS);
+    if (JSON.stringify(mixedTracks) === this.#serializedMix) return;
+    this.#serializedMix = JSON.stringify(mixedTracks);
+    this.#pipeline.sendToMixer({ type: "mix", tracks: mixedTracks });
+    this.#sendReception();
   }
 
-  #startWorker() {
-    const worker = new Worker(new URL("decoder-worker.js", import.meta.url), { type: "module" });
-    worker.onmessage = ({ data }) => this.#playback.onStatus(data);
-    worker.onerror = () => {
-      worker.terminate();
-      this.#worker = undefined;
-    };
-    this.#worker = worker;
-    const { port1, port2 } = new MessageChannel();
-    this.#sendToWorker({ type: "open", mixerPort: port1 }, [port1]);
-    this.#sendToMixer({ type: "open", decoderPort: port2 }, [port2]);
-    this.#sendTracks();
+  /** Standby tracks are decoded too, because a sample arrives `delay_ms` before it is due. */
+  #sendReception() {
+    const { audioPaths = [], audioTracks = [], standbyAudioTracks = [] } = this.#selection ?? {};
+    const { mixedTracks } = this.#mixSelector;
+    const tracks = [...new Set([...audioTracks, ...standbyAudioTracks, ...mixedTracks])];
+    this.#pipeline.setReception({ token: this.#playback.token, paths: audioPaths, tracks });
   }
 
-  /**
-   * Tells the mixer when one of its samples left the device, which includes output latency. Also
-   * replaces a worker that has failed.
-   */
+  /** @param {AudioReply} reply */
+  #handleReply(reply) {
+    if (reply.type === "statuses") this.#playback.onStatuses(reply.statuses);
+    else if (reply.type === "start") this.#mixSelector.startsUs.set(reply.track, reply.timestampUs);
+    else this.#mixSelector.startsUs.delete(reply.track);
+  }
+
+  /** Tells the mixer when one of its samples left the device, which includes output latency. */
   sendClock() {
-    if (!this.#worker) this.#startWorker();
-    const { contextTime, performanceTime } = this.#context.getOutputTimestamp();
+    const { contextTime, performanceTime } = this.context.getOutputTimestamp();
     if (!contextTime || !performanceTime) return;
     const playoutUs = this.#playback.clock.getPlayoutUs(performanceTime);
-    this.#sendToMixer({ type: "clock", contextTimeUs: contextTime * 1e6, playoutUs });
-  }
-
-  /** @type {(request: AudioRequest, transfer?: Transferable[]) => void} */
-  #sendToWorker(request, transfer) {
-    this.#worker?.postMessage(request, { transfer });
-  }
-
-  /** @type {(request: MixerRequest, transfer?: Transferable[]) => void} */
-  #sendToMixer(request, transfer) {
-    this.#mixer?.port.postMessage(request, { transfer });
+    this.#pipeline.sendToMixer({ type: "clock", contextTimeUs: contextTime * 1e6, playoutUs });
   }
 }

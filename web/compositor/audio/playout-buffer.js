@@ -1,16 +1,17 @@
 /** @import { AudioChunk } from "../messages.js" */
+import { SampleRing } from "./sample-ring.js";
 
 /** Samples per channel: more than the longest playout delay at 96 kHz. A power of two. */
 const CAPACITY = 1 << 18;
 /** Consecutive chunks are joined seamlessly if their timestamps deviate by less than this. */
-const MAX_JITTER_US = 60_000;
+export const MAX_JITTER_US = 60_000;
 /** The weight of one chunk's timestamp in the estimate of the track's timeline. */
-const TIMESTAMP_WEIGHT = 0.05;
+export const TIMESTAMP_WEIGHT = 0.05;
 /** A greater distance from the clock is corrected by seeking, a smaller one by resampling. */
 const MAX_ERROR_SECONDS = 0.04;
 /** The relative change of speed per second of error, and its limit (9 cents of pitch). */
 const CORRECTION_GAIN = 0.5;
-const MAX_CORRECTION = 0.005;
+export const MAX_CORRECTION = 0.005;
 /** A track plays later than the clock only if this many chunks in a row were all too late. */
 const LATENESS_CHUNK_COUNT = 50;
 const ARRIVAL_MARGIN_US = 40_000;
@@ -22,12 +23,10 @@ const ARRIVAL_MARGIN_US = 40_000;
  * so the buffer resamples slightly instead of dropping or repeating samples.
  */
 export class PlayoutBuffer {
-  #rings = [new Float32Array(CAPACITY), new Float32Array(CAPACITY)];
+  #ring = new SampleRing(CAPACITY);
   #sampleRate = 48_000;
-  /** Counts samples from the start of the track, as `#readPosition` does. */
-  #writePosition = 0;
   #readPosition = -Infinity;
-  /** The timestamp of the sample at `#writePosition`. */
+  /** The timestamp of the next sample to be appended. */
   #endTimestampUs = -Infinity;
   /** @type {number[]} How late each recent chunk arrived; negative if it was early. */
   #latenessesUs = [];
@@ -43,12 +42,12 @@ export class PlayoutBuffer {
     const deviationUs = timestampUs - this.#endTimestampUs;
     if (followsGap || Math.abs(deviationUs) > MAX_JITTER_US) {
       const missingCount = Math.max(0, Math.round((deviationUs * sampleRate) / 1e6));
-      this.#writeSamples(Math.min(missingCount, CAPACITY), null);
+      this.#ring.appendSamples(Math.min(missingCount, CAPACITY), null);
       this.#endTimestampUs = timestampUs;
     } else {
       this.#endTimestampUs += deviationUs * TIMESTAMP_WEIGHT;
     }
-    this.#writeSamples(channels[0].length, channels);
+    this.#ring.appendSamples(channels[0].length, channels);
     this.#endTimestampUs += (channels[0].length * 1e6) / sampleRate;
   }
 
@@ -60,9 +59,9 @@ export class PlayoutBuffer {
    * @param {number} playoutUs
    */
   mixSamples(outputs, outputSampleRate, playoutUs) {
-    if (this.#writePosition === 0) return;
+    if (this.#ring.end === 0) return;
     const bufferedUs = this.#endTimestampUs - (playoutUs - this.#extraDelayUs);
-    const targetPosition = this.#writePosition - (bufferedUs * this.#sampleRate) / 1e6;
+    const targetPosition = this.#ring.end - (bufferedUs * this.#sampleRate) / 1e6;
     let errorSeconds = (targetPosition - this.#readPosition) / this.#sampleRate;
     if (Math.abs(errorSeconds) > MAX_ERROR_SECONDS) {
       this.#readPosition = targetPosition;
@@ -76,10 +75,9 @@ export class PlayoutBuffer {
     const [left, right] = outputs;
     for (let index = 0; index < left.length; index++) {
       const position = this.#readPosition + index * step;
-      const bufferedCount = this.#writePosition - position;
-      if (bufferedCount > 2 && bufferedCount < CAPACITY - 2) {
-        left[index] += interpolateSample(this.#rings[0], position);
-        right[index] += interpolateSample(this.#rings[1], position);
+      if (this.#ring.hasPosition(position)) {
+        left[index] += this.#ring.interpolateSample(0, position);
+        right[index] += this.#ring.interpolateSample(1, position);
       }
     }
     this.#readPosition += left.length * step;
@@ -94,37 +92,4 @@ export class PlayoutBuffer {
     if (this.#latenessesUs.push(latenessUs) > LATENESS_CHUNK_COUNT) this.#latenessesUs.shift();
     this.#extraDelayUs = Math.max(0, Math.min(...this.#latenessesUs) + ARRIVAL_MARGIN_US);
   }
-
-  /**
-   * @param {number} sampleCount
-   * @param {Float32Array[] | null} channels Null for silence.
-   */
-  #writeSamples(sampleCount, channels) {
-    this.#rings.forEach((ring, channelIndex) => {
-      for (let index = 0; index < sampleCount; index++) {
-        ring[(this.#writePosition + index) & (CAPACITY - 1)] = channels
-          ? channels[channelIndex][index]
-          : 0;
-      }
-    });
-    this.#writePosition += sampleCount;
-  }
-}
-
-/**
- * Evaluates the Catmull-Rom spline through the samples of `ring` at a fractional `position`.
- *
- * @param {Float32Array} ring
- * @param {number} position
- */
-function interpolateSample(ring, position) {
-  const index = Math.floor(position);
-  const fraction = position - index;
-  const before = ring[(index - 1) & (CAPACITY - 1)];
-  const start = ring[index & (CAPACITY - 1)];
-  const end = ring[(index + 1) & (CAPACITY - 1)];
-  const after = ring[(index + 2) & (CAPACITY - 1)];
-  const cubic = 3 * (start - end) + after - before;
-  const quadratic = 2 * before - 5 * start + 4 * end - after;
-  return start + 0.5 * fraction * (end - before + fraction * (quadratic + fraction * cubic));
 }

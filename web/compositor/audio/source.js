@@ -1,14 +1,15 @@
-/** @import { AudioChunk, EncodedFrame, TrackAddress, TrackStatus } from "../messages.js" */
-import { TrackReader } from "../track-reader.js";
+/** @import { AudioChunk, EncodedFrame } from "../messages.js" */
+/** @import { TrackReader } from "../track-reader.js" */
 import { convertToStereo, readDecoderConfig } from "./format.js";
 
 /** A backlog of this many frames is past its playout time, and is discarded. */
 const MAX_PENDING_FRAMES = 256;
 
-/** Receives and decodes one audio track, and applies its `gain` and `mute` edits. */
+/** Decodes one audio track, and applies its `gain` and `mute` edits. */
 export class AudioSource {
   #reader;
-  #onChunk;
+  #listener;
+  #hasStarted = false;
   /** @type {AudioDecoder | null} */
   #decoder = null;
   #serializedConfig = "";
@@ -21,25 +22,29 @@ export class AudioSource {
   #followsGap = true;
 
   /**
-   * @param {TrackAddress} address
-   * @param {(chunk: AudioChunk) => void} onChunk
-   * @param {(status: TrackStatus) => void} onStatus
+   * @param {TrackReader} reader
+   * @param {object} listener
+   * @param {(timestampUs: number) => void} [listener.onStart] Called for the first frame, muted or not.
+   * @param {(chunk: AudioChunk, frame: EncodedFrame) => void} listener.onChunk
+   * @param {() => void} [listener.onClose]
    */
-  constructor(address, onChunk, onStatus) {
-    this.#onChunk = onChunk;
-    this.#reader = new TrackReader(address, (frame) => this.#handleFrame(frame), onStatus);
+  constructor(reader, listener) {
+    this.#reader = reader;
+    this.#listener = listener;
   }
 
   close() {
-    this.#reader.close();
     this.#discardDecoder(null);
+    this.#listener.onClose?.();
   }
 
   /** @param {EncodedFrame} frame */
-  #handleFrame(frame) {
+  handleFrame(frame) {
+    if (!this.#hasStarted) this.#listener.onStart?.(frame.timestamp_us);
+    this.#hasStarted = true;
     const isMuted = frame.payload.length === 0;
     frame.gap ||= this.#followsGap;
-    this.#followsGap = isMuted;
+    this.#followsGap = isMuted || frame.silent === true;
     if (isMuted) return;
     try {
       this.#decodeFrame(frame);
@@ -69,18 +74,20 @@ export class AudioSource {
   /** @param {AudioData} audio */
   #handleAudio(audio) {
     const frame = this.#pendingFrames.shift();
-    if (frame) {
+    // A silent frame keeps the decoder's state current. Played alone, its noise would pulse.
+    if (frame && !frame.silent) {
       const gainDb = frame.edits.reduce(
         (sum, { operation }) => sum + (operation.type === "gain" ? operation.gain_db : 0),
         0,
       );
       this.#reader.error = null;
-      this.#onChunk({
+      const chunk = {
         timestampUs: frame.timestamp_us,
         sampleRate: audio.sampleRate,
         channels: convertToStereo(audio, 10 ** (gainDb / 20)),
         followsGap: frame.gap,
-      });
+      };
+      this.#listener.onChunk(chunk, frame);
     }
     audio.close();
   }

@@ -104,6 +104,12 @@ export class FrameQueue {
     this.#supplyDecoder(MAX_BUFFERED_FRAMES);
   }
 
+  close() {
+    if (this.#decoder) this.#decoder.ondequeue = null;
+    this.#discardDecodedFrames();
+    this.#discardDecoder(null);
+  }
+
   /** Decodes again from the keyframe, whose SPS must now allow reordering. */
   #restartSequence() {
     this.#adapter.assumesNoBFrames = false;

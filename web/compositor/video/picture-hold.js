@@ -15,8 +15,8 @@ const FIRST_FRAME_TIMEOUT_MS = 1000;
 export class PictureHold {
   /** Frames that still arrive are shown all the same, because this state may be out of date. */
   isPublisherAbsent = false;
-  #heldMs = 0;
-  #sinceArrivalMs = 0;
+  #heldMs;
+  #sinceArrivalMs;
   #hasReceivedFrame = false;
   #frameTimestampUs = NaN;
   /** @type {Map<number, number>} By timestamp, the time since a picture was known to be current. */
@@ -26,9 +26,14 @@ export class PictureHold {
   /** @type {Map<string, AppliedEdit>} In force at some time after the frame. By `serializeEdit`. */
   #laterEdits = new Map();
 
+  /** @param {number} delayMs The playout delay. No frame of a new source is due before it. */
+  constructor(delayMs = 0) {
+    this.#heldMs = this.#sinceArrivalMs = -delayMs;
+  }
+
   /** True if the frame must go or, without a frame, if none is to be expected soon. */
   get hasExpired() {
-    if (this.isPublisherAbsent) return this.#heldMs >= MIN_HOLD_MS;
+    if (this.isPublisherAbsent) return !this.#hasReceivedFrame || this.#heldMs >= MIN_HOLD_MS;
     if (this.#stillAgesMs.has(this.#frameTimestampUs)) return false;
     return this.#hasReceivedFrame
       ? this.#heldMs >= MAX_HOLD_MS
@@ -61,7 +66,7 @@ export class PictureHold {
    * @param {number} timestampUs
    */
   restartWait(timestampUs) {
-    this.#heldMs = this.#sinceArrivalMs;
+    this.#heldMs = Math.min(this.#heldMs, this.#sinceArrivalMs);
     this.#discardEndedEdits(timestampUs);
   }
 

@@ -1,9 +1,10 @@
 /** @import { AppliedEdit, Region } from "../../common/protocol.js" */
 /** @import { View } from "../messages.js" */
-import { applyChromaKey } from "./chroma-key.js";
 
 /** Scaling and chroma subsampling spread a masked pixel this far into its neighbors. */
 const MASK_MARGIN_PIXELS = 2;
+/** The publisher blackens each chroma sample that a crop edit cuts, and that spreads as well. */
+const CROP_MARGIN_PIXELS = 2 + MASK_MARGIN_PIXELS;
 
 /** Draws frames for one view, each with its own edits. */
 export class Renderer {
@@ -19,15 +20,28 @@ export class Renderer {
   }
 
   /**
-   * Returns the visible part of `image`, reduced to fit the view, or null if no part is visible.
+   * Returns the part of the source that the view's crop and the crop edits leave, if any.
    *
-   * @param {import("./image-converter.js").DrawableImage | null} image
    * @param {AppliedEdit[]} edits
    */
-  renderFrame(image, edits) {
-    const { crop, chromaKey } = this.view;
-    const visible = intersectRegions([...listRegions(edits, "crop"), ...(crop ? [crop] : [])]);
-    if (!image || !visible) return null;
+  findVisibleRegion(edits) {
+    const { crop } = this.view;
+    return intersectRegions([...listRegions(edits, "crop"), ...(crop ? [crop] : [])]);
+  }
+
+  /**
+   * Returns the visible part of `image`, reduced to fit the view, or null if no part is visible.
+   *
+   * @param {VideoFrame} image
+   * @param {AppliedEdit[]} edits
+   * @param {import("./image-converter.js").ImageConverter} converter
+   * @param {boolean} isLoaded Whether `converter` has loaded `image`.
+   */
+  renderFrame(image, edits, converter, isLoaded) {
+    const { chromaKey } = this.view;
+    const cropEdits = listRegions(edits, "crop");
+    const visible = this.findVisibleRegion(edits);
+    if (!visible) return null;
 
     const natural = scaleRegion(visible, image.displayWidth, image.displayHeight);
     const scale = Math.min(1, this.view.width / natural.width, this.view.height / natural.height);
@@ -35,39 +49,44 @@ export class Renderer {
       Math.max(1, Math.round(size * scale)),
     );
     resizeCanvas(this.#canvas, { width, height });
-    const source = scaleRegion(visible, image.width, image.height);
-    this.#context.drawImage(
-      image.pixels,
-      source.x,
-      source.y,
-      source.width,
-      source.height,
-      0,
-      0,
-      width,
-      height,
-    );
-    if (chromaKey) {
-      const imageData = this.#context.getImageData(0, 0, width, height);
-      applyChromaKey(imageData.data, chromaKey);
-      this.#context.putImageData(imageData, 0, 0);
+    const insetCrops = cropEdits.map((region) => insetCrop(region, image));
+    const sampled = intersectRegions([visible, ...insetCrops]) ?? visible;
+    let pixels = isLoaded ? converter.convertRegion(visible, sampled, width, height) : null;
+    if (!pixels) {
+      const source = scaleRegion(sampled, image.displayWidth, image.displayHeight);
+      // A stretched copy fills the margin of a crop edit.
+      for (const region of cropEdits.length > 0 ? [visible, sampled] : [visible]) {
+        const target = this.#mapToCanvas(region, visible);
+        this.#context.drawImage(image, ...listBounds(source), ...listBounds(target));
+      }
     }
-    for (const mask of listRegions(edits, "mask")) this.#drawMask(mask, visible);
+    if (chromaKey) {
+      pixels ??= this.#context.getImageData(0, 0, width, height);
+      pixels = converter.applyChromaKey(pixels, chromaKey);
+    }
+    if (pixels) this.#context.putImageData(pixels, 0, 0);
+    for (const mask of listRegions(edits, "mask")) this.#drawMask(this.#mapToCanvas(mask, visible));
     return this.#canvas.transferToImageBitmap();
+  }
+
+  /**
+   * @param {Region} region In fractions of the source picture.
+   * @param {Region} visible The part of the source picture that the canvas holds.
+   */
+  #mapToCanvas(region, visible) {
+    return scaleRegion(
+      { ...region, x: region.x - visible.x, y: region.y - visible.y },
+      this.#canvas.width / visible.width,
+      this.#canvas.height / visible.height,
+    );
   }
 
   /**
    * Fills whole pixels with black, so that no edge pixel is translucent.
    *
-   * @param {Region} mask In fractions of the source picture.
-   * @param {Region} visible The part of the source picture that the canvas holds.
+   * @param {Region} mask In pixels of the canvas.
    */
-  #drawMask(mask, visible) {
-    const { x, y, width, height } = scaleRegion(
-      { ...mask, x: mask.x - visible.x, y: mask.y - visible.y },
-      this.#canvas.width / visible.width,
-      this.#canvas.height / visible.height,
-    );
+  #drawMask({ x, y, width, height }) {
     const [left, top] = [x, y].map((edge) => Math.floor(edge) - MASK_MARGIN_PIXELS);
     const [right, bottom] = [x + width, y + height].map(
       (edge) => Math.ceil(edge) + MASK_MARGIN_PIXELS,
@@ -96,6 +115,25 @@ function listRegions(edits, type) {
 }
 
 /**
+ * Moves each edge of `crop` inward, unless it is an edge of the picture.
+ *
+ * @param {Region} crop
+ * @param {VideoFrame} image
+ */
+function insetCrop(crop, image) {
+  /** @type {(start: number, length: number, pixelCount: number) => number[]} */
+  const insetRange = (start, length, pixelCount) => {
+    const [before, after] = [start, 1 - start - length].map((outside) =>
+      outside > Number.EPSILON ? CROP_MARGIN_PIXELS / pixelCount : 0,
+    );
+    return [start + before, length - before - after];
+  };
+  const [x, width] = insetRange(crop.x, crop.width, image.codedWidth);
+  const [y, height] = insetRange(crop.y, crop.height, image.codedHeight);
+  return { x, y, width, height };
+}
+
+/**
  * Returns the part of the picture that is in all `regions`, or null if there is none.
  *
  * @param {Region[]} regions
@@ -115,3 +153,6 @@ const scaleRegion = ({ x, y, width, height }, scaleX, scaleY) => ({
   width: width * scaleX,
   height: height * scaleY,
 });
+
+/** @type {(region: Region) => [number, number, number, number]} */
+const listBounds = ({ x, y, width, height }) => [x, y, width, height];

@@ -1,105 +1,81 @@
-/** @import { SourceSettings, TrackAddress, VideoReply, VideoRequest } from "../messages.js" */
+/** @import { EncodedFrame, SourceSettings, StillPicture } from "../messages.js" */
+/** @import { PlayoutClock } from "../playout-clock.js" */
+/** @import { TrackReader } from "../track-reader.js" */
 /** @import { DecodedFrame } from "./frame-queue.js" */
-import { PlayoutClock } from "../playout-clock.js";
-import { TrackReader } from "../track-reader.js";
+/** @import { RenderQueue } from "./render-queue.js" */
 import { FrameQueue } from "./frame-queue.js";
-import { ImageConverter } from "./image-converter.js";
 import { PictureHold } from "./picture-hold.js";
 import { Renderer } from "./renderer.js";
 
-/** A frame is rendered this long before it is due, so that the page has it in time. */
-const RENDER_LEAD_US = 50_000;
+/** Frames of all tracks are rendered together at this interval, which saves thread wake-ups. */
+export const RENDER_INTERVAL_US = 1e6 / 30;
 /** A frame this far behind both the clock and the newest frame is backlog, and is not shown. */
 const MAX_LATENESS_US = 250_000;
 /** An overloaded source lowers its frame rate as far as this before it lets its delay grow. */
 const BACKLOG_FRAME_INTERVAL_US = 150_000;
-/** Bounds the pictures that wait for a stalled main thread. */
-const MAX_UNACKNOWLEDGED_MESSAGES = 4;
-const HOLD_TIMER_INTERVAL_MS = 100;
 
-/** @typedef {(reply: VideoReply, transfer?: Transferable[]) => void} SendReply */
-
-/**
- * Runs one video track for the page at the other end of `port`, whose first message is `open`.
- *
- * @param {Window | MessagePort} port
- */
-export function serveVideoSource(port) {
-  port.onmessage = (/** @type {MessageEvent<TrackAddress>} */ { data: address }) => {
-    const source = new VideoSource(address, (reply, transfer) =>
-      port.postMessage(reply, { transfer }),
-    );
-    port.onmessage = (/** @type {MessageEvent<VideoRequest>} */ { data }) =>
-      source.handleRequest(data);
-  };
-}
-
-/** Receives, decodes and renders one video track. */
-class VideoSource {
-  #sendReply;
-  #reader;
+/** Decodes and renders one video track. */
+export class VideoSource {
   #queue;
-  #clock = new PlayoutClock();
+  #clock;
+  #renderQueue;
+  #hold;
   /** @type {Renderer[]} */
   #renderers = [];
   /** @type {DecodedFrame | undefined} Kept to render a new view at once. */
   #currentFrame;
   #isCurrentFrameUnsent = false;
-  #hold = new PictureHold();
   /** False while the track is only buffered: it has no view and is not on standby. */
   #isDecoding = false;
   #newestTimestampUs = -Infinity;
   #sentTimestampUs = -Infinity;
-  #unacknowledgedCount = 0;
-  #timer = 0;
-  #converter = new ImageConverter();
-  /** Keeps the replies in order, and the converter to one image at a time. */
-  #renderTasks = Promise.resolve();
+  #minFrameIntervalUs = 0;
+  /** The playout time of the latest rendering. */
+  #renderedAtUs = -Infinity;
 
   /**
-   * @param {TrackAddress} address
-   * @param {SendReply} sendReply
+   * @param {TrackReader} reader
+   * @param {{ clock: PlayoutClock, renderQueue: RenderQueue, delayMs: number }} worker
    */
-  constructor(address, sendReply) {
-    this.#sendReply = sendReply;
+  constructor(reader, { clock, renderQueue, delayMs }) {
+    this.#clock = clock;
+    this.#renderQueue = renderQueue;
+    this.#hold = new PictureHold(delayMs);
     this.#queue = new FrameQueue({
       onProgress: () => this.#advancePlayback(),
       onKeyframeNeeded: () => {
-        this.#reader.error ??= "waiting for a keyframe";
-        this.#reader.requestKeyframe();
+        reader.error ??= "waiting for a keyframe";
+        reader.requestKeyframe();
       },
       onErrorChanged: (error) => {
-        this.#reader.error = error;
+        reader.error = error;
       },
     });
-    this.#reader = new TrackReader(
-      address,
-      (frame) => {
-        this.#newestTimestampUs = frame.timestamp_us;
-        this.#hold.recordArrival();
-        this.#queue.pushFrame(frame);
-        this.#advancePlayback();
-      },
-      (status) => sendReply({ type: "status", status }),
-    );
-    setInterval(() => {
-      this.#hold.advanceTime(HOLD_TIMER_INTERVAL_MS);
-      this.#advancePlayback();
-    }, HOLD_TIMER_INTERVAL_MS);
   }
 
-  /** @param {VideoRequest} request */
-  handleRequest(request) {
-    if (request.type === "clock") this.#clock.addSample(request.playoutUs);
-    else if (request.type === "acknowledge_pictures") this.#unacknowledgedCount -= 1;
-    else if (request.type === "settings") this.#applySettings(request);
-    else if (request.type === "edits") this.#hold.setEdits(request.edits);
-    else if (request.type === "still_picture") this.#hold.confirmPicture(request.picture);
+  /** @param {EncodedFrame} frame */
+  handleFrame(frame) {
+    this.#newestTimestampUs = frame.timestamp_us;
+    this.#hold.recordArrival();
+    this.#queue.pushFrame(frame);
     this.#advancePlayback();
   }
 
+  /** @param {number} elapsedMs */
+  advanceTime(elapsedMs) {
+    this.#hold.advanceTime(elapsedMs);
+    this.#advancePlayback();
+  }
+
+  /** @param {StillPicture} picture */
+  confirmPicture(picture) {
+    this.#hold.confirmPicture(picture);
+  }
+
   /** @param {SourceSettings} settings */
-  #applySettings({ views, isStandby, isPublisherAbsent }) {
+  applySettings({ views, edits, isStandby, isPublisherAbsent, minFrameIntervalUs = 0 }) {
+    this.#minFrameIntervalUs = minFrameIntervalUs;
+    this.#hold.setEdits(edits);
     this.#hold.isPublisherAbsent = isPublisherAbsent;
     this.#isDecoding = isStandby || views.length > 0;
     this.#restrictHeldFrame(this.#clock.getPlayoutUs());
@@ -113,6 +89,12 @@ class VideoSource {
       this.#renderers.filter((renderer) => !previous.includes(renderer)),
       -Infinity,
     );
+    this.#advancePlayback();
+  }
+
+  close() {
+    this.#queue.close();
+    this.#replaceFrame(undefined);
   }
 
   #advancePlayback() {
@@ -125,24 +107,34 @@ class VideoSource {
         this.#replaceFrame(undefined);
       return;
     }
-    const frame = this.#queue.takeDueFrame(playoutUs + RENDER_LEAD_US);
-    if (frame) this.#acceptFrame(frame, playoutUs);
-    this.#restrictHeldFrame(playoutUs);
-    if (
-      this.#currentFrame &&
-      this.#isCurrentFrameUnsent &&
-      this.#unacknowledgedCount < MAX_UNACKNOWLEDGED_MESSAGES
-    ) {
-      this.#isCurrentFrameUnsent = false;
-      this.#sentTimestampUs = this.#currentFrame.timestampUs;
-      this.#sendPictures(this.#renderers, this.#sentTimestampUs);
-    }
-    clearTimeout(this.#timer);
-    const waitUs =
-      (this.#queue.nextTimestampUs ?? Infinity) - RENDER_LEAD_US - this.#clock.getPlayoutUs();
-    if (Number.isFinite(waitUs)) {
-      this.#timer = setTimeout(() => this.#advancePlayback(), Math.ceil(waitUs / 1000));
-    }
+    // Each frame is rendered between one and two intervals before it is due.
+    const horizonUs = (Math.floor(playoutUs / RENDER_INTERVAL_US) + 2) * RENDER_INTERVAL_US;
+    do {
+      const nextUs = Math.max(playoutUs, this.#queue.nextTimestampUs ?? playoutUs);
+      const frame = this.#queue.takeDueFrame(Math.min(nextUs, horizonUs));
+      if (frame) this.#acceptFrame(frame, playoutUs);
+      this.#restrictHeldFrame(playoutUs);
+      const isDue = this.#isCurrentFrameUnsent && !this.#isThrottled(playoutUs);
+      if (this.#currentFrame && isDue && !this.#renderQueue.isFull) {
+        this.#renderedAtUs = playoutUs;
+        this.#isCurrentFrameUnsent = false;
+        this.#sentTimestampUs = this.#currentFrame.timestampUs;
+        this.#sendPictures(this.#renderers, this.#sentTimestampUs);
+      }
+    } while ((this.#queue.nextTimestampUs ?? Infinity) <= horizonUs);
+  }
+
+  /**
+   * Permits one rendering in each interval of the clock, so that all tracks change together.
+   *
+   * @param {number} playoutUs
+   */
+  #isThrottled(playoutUs) {
+    const intervalUs = this.#minFrameIntervalUs;
+    return (
+      intervalUs > 0 &&
+      Math.floor(playoutUs / intervalUs) === Math.floor(this.#renderedAtUs / intervalUs)
+    );
   }
 
   /**
@@ -158,7 +150,7 @@ class VideoSource {
     this.#replaceFrame(frame);
     this.#hold.replaceFrame(timestampUs, playoutUs);
     this.#isCurrentFrameUnsent =
-      !this.#queue.hasBacklog(playoutUs + RENDER_LEAD_US) ||
+      !this.#queue.hasBacklog(playoutUs) ||
       timestampUs - this.#sentTimestampUs >= BACKLOG_FRAME_INTERVAL_US;
   }
 
@@ -192,23 +184,7 @@ class VideoSource {
    * @param {number} dueUs
    */
   #sendPictures(renderers, dueUs) {
-    if (!this.#currentFrame || renderers.length === 0) return;
-    const { edits } = this.#currentFrame;
-    const image = this.#currentFrame.image?.clone();
-    this.#unacknowledgedCount += 1;
-    const renderPictures = async () => {
-      const drawable = image ? await this.#converter.convertImage(image) : null;
-      const pictures = renderers.map((renderer) => ({
-        viewId: renderer.view.id,
-        dueUs,
-        bitmap: renderer.renderFrame(drawable, edits),
-      }));
-      image?.close();
-      this.#sendReply(
-        { type: "pictures", pictures },
-        pictures.flatMap(({ bitmap }) => bitmap ?? []),
-      );
-    };
-    this.#renderTasks = this.#renderTasks.then(renderPictures).catch(reportError);
+    if (this.#currentFrame && renderers.length > 0)
+      this.#renderQueue.enqueueFrame(this.#currentFrame, renderers, dueUs);
   }
 }

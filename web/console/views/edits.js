@@ -1,7 +1,7 @@
 // Submits timed edits, and lists them with their verdicts.
 
 import { createElement } from "../../common/dom.js";
-import { listEditsInForce } from "../analysis.js";
+import { listClearableEdits } from "../analysis.js";
 import { createForm, createWriteButton } from "../buttons.js";
 import {
   createBadge,
@@ -74,9 +74,9 @@ export function createEditsView(session) {
 
   function update() {
     updateForm();
-    const { edits } = session.state;
-    renderChildren(list, edits, () => {
-      const inForce = new Set(listEditsInForce(edits));
+    const { edits, status } = session.state;
+    const inForce = new Set(listClearableEdits(edits, status.timestamp_us));
+    renderChildren(list, [edits, inForce.size], () => {
       if (!list.matches(":hover")) retainedIds.clear();
       for (const edit of edits.slice(0, -RECENT_EDIT_COUNT))
         if (inForce.has(edit)) retainedIds.add(edit.id);
@@ -93,12 +93,9 @@ export function createEditsView(session) {
           createBadge(describeVerdict(edit), edit.verdict),
           edit.author,
           inForce.has(edit)
-            ? createWriteButton(
-                session,
-                "Clear",
-                () => session.submitEdit(edit.track, { type: "clear", edit_id: edit.id }),
-                { ariaLabel: `Clear edit ${edit.id}` },
-              )
+            ? createWriteButton(session, "Clear", () => session.clearEdits([edit]), {
+                ariaLabel: `Clear edit ${edit.id}`,
+              })
             : "",
         ]);
       return [
@@ -123,7 +120,7 @@ export function createEditsView(session) {
 }
 
 /** @param {EditOperation} operation */
-function describeOperation(operation) {
+export function describeOperation(operation) {
   if (operation.type === "gain") return `gain ${operation.gain_db} dB`;
   if (operation.type === "clear") return `clear edit ${operation.edit_id}`;
   if (!("x" in operation)) return operation.type;

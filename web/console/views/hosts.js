@@ -3,7 +3,13 @@
 import { createElement } from "../../common/dom.js";
 import { DEGRADATION_STATES, computePathDelays } from "../analysis.js";
 import { createBadge, createBox, createFilter, createTable, renderChildren } from "../elements.js";
-import { describePacketLoss, formatIdentifier, formatList, formatMbps } from "../format.js";
+import {
+  describePacketLoss,
+  describeReleases,
+  formatIdentifier,
+  formatList,
+  formatMbps,
+} from "../format.js";
 import { describeEncoder } from "../tally.js";
 import { createDegradationTable } from "./degradations.js";
 
@@ -36,6 +42,8 @@ export function createHostsView(session) {
       .filter(({ host }) => filter.matches(host))
       .map((host) => {
         const cells = [host.host, createBadge(formatIdentifier(host.state), host.state)];
+        if (host.release)
+          return [...cells, "", "", "", createBox("problem", describeReleases(host, status))];
         if (host.state !== "up") return [...cells, "", "", "", ""];
         if (!host.measurement)
           return [...cells, "", "", "", createBox("problem", "no current report")];

@@ -6,7 +6,7 @@ import { createButton, createWriteButton } from "../buttons.js";
 import { createBadge, createBox, createField, renderChildren, setOptions } from "../elements.js";
 import { formatList } from "../format.js";
 import { LayoutDraft } from "../layout-draft.js";
-import { findSlot } from "../layout-merge.js";
+import { createSlotName, findSlot } from "../layout-merge.js";
 import { getTallies } from "../tally.js";
 import { createSlotBox } from "./slot-box.js";
 import { createSlotFields } from "./slot-fields.js";
@@ -22,9 +22,7 @@ export function createLayoutView(session) {
   const [canvas, badges, sources] = ["canvas", "fields", "toolbar"].map((className) =>
     createBox(className),
   );
-  /** @type {Map<string, LayoutDraft>} */
-  const drafts = new Map();
-  let selectedName = "";
+  const drafts = session.layoutDrafts;
   let isDragging = false;
 
   function getDraft() {
@@ -33,8 +31,8 @@ export function createLayoutView(session) {
     return draft;
   }
 
-  const listUnsavedHosts = () => [...drafts.keys()].filter((key) => drafts.get(key)?.isModified());
-  const getSelectedSlot = () => findSlot(getDraft().layout, selectedName);
+  const listUnsavedHosts = () => session.listHostsWithDrafts();
+  const getSelectedSlot = () => findSlot(getDraft().layout, getDraft().selectedName);
 
   /** @param {(slot: Slot) => Partial<Slot>} buildChange */
   function changeSlot(buildChange) {
@@ -56,12 +54,10 @@ export function createLayoutView(session) {
 
   function addSlot() {
     const { slots } = getDraft().layout;
-    let number = 1;
-    while (slots.some(({ name }) => name === `slot-${number}`)) number++;
-    selectedName = `slot-${number}`;
+    getDraft().selectedName = createSlotName(getDraft().layout);
     const region = { x: 0.05, y: 0.05, width: 0.4, height: 0.4 };
     slots.push({
-      name: selectedName,
+      name: getDraft().selectedName,
       source: null,
       region,
       crop: null,
@@ -74,7 +70,7 @@ export function createLayoutView(session) {
   /** @param {string} [track] The new source of the selected slot. */
   function saveDraft(track) {
     const draft = getDraft();
-    const sourceChange = track ? draft.createSourceChange(selectedName, track) : undefined;
+    const sourceChange = track ? draft.createSourceChange(draft.selectedName, track) : undefined;
     return draft.saveChanges(sourceChange).finally(update);
   }
 
@@ -86,7 +82,7 @@ export function createLayoutView(session) {
   /** Only the user's own action selects another slot, so that no input goes to the wrong one. */
   function updateSelection() {
     getDraft().mergeSavedLayout();
-    if (!getSelectedSlot()) selectedName = "";
+    if (!getSelectedSlot()) getDraft().selectedName = "";
     update();
   }
 
@@ -104,11 +100,12 @@ export function createLayoutView(session) {
   );
 
   function renderCanvas() {
-    const { slots } = getDraft().layout;
-    renderChildren(canvas, [host.value, slots, selectedName], () =>
+    const { slots, canvas_size: size } = getDraft().layout;
+    canvas.style.aspectRatio = size ? `${size.width} / ${size.height}` : "";
+    renderChildren(canvas, [host.value, slots, getDraft().selectedName], () =>
       slots.map((slot) =>
-        createSlotBox(slot, slot.name === selectedName, {
-          handlePress: () => ([selectedName, isDragging] = [slot.name, true]),
+        createSlotBox(slot, slot.name === getDraft().selectedName, {
+          handlePress: () => ([getDraft().selectedName, isDragging] = [slot.name, true]),
           handleMove: session.isReadOnly ? undefined : (region) => changeSlot(() => ({ region })),
           handleRelease() {
             isDragging = false;
@@ -121,6 +118,7 @@ export function createLayoutView(session) {
 
   function renderBadges() {
     const draft = getDraft();
+    const { selectedName } = draft;
     const otherHosts = listUnsavedHosts().filter((name) => name !== host.value);
     const entries = [
       [draft.isModified() && "not saved", "pending"],
@@ -140,8 +138,8 @@ export function createLayoutView(session) {
   /** Marks the saved source, not that of the draft, and in red only if it is delivered. */
   function renderSources() {
     const videoTracks = session.state.manifest.tracks.filter(({ kind }) => kind === "video");
-    const tracks = selectedName ? videoTracks.map(({ track }) => track).sort() : [];
-    const source = findSlot(getDraft().findSavedLayout(), selectedName)?.source ?? "";
+    const tracks = getDraft().selectedName ? videoTracks.map(({ track }) => track).sort() : [];
+    const source = findSlot(getDraft().findSavedLayout(), getDraft().selectedName)?.source ?? "";
     const tally = getTallies(session.state).get(source);
     const className = tally?.onAirAt.includes(host.value) ? "on-air" : "selected";
     renderChildren(sources, tracks, () =>
@@ -157,7 +155,7 @@ export function createLayoutView(session) {
     const draft = getDraft();
     // A drag continues from the region at its press, so a later change of that is a conflict.
     if (!isDragging) draft.mergeSavedLayout();
-    selectedName ||= draft.layout.slots.at(-1)?.name ?? "";
+    draft.selectedName ||= draft.layout.slots.at(-1)?.name ?? "";
     const slot = getSelectedSlot();
     fields.hidden = !slot;
     if (slot) slotFields.showSlot(slot);

@@ -17,6 +17,7 @@ import { getTallies } from "../tally.js";
 const SYMBOLS = {
   served: "●",
   standby: "○",
+  monitor: "◐",
   no_frames: "∅",
   shed: "✕",
   downgraded: "▼",
@@ -154,7 +155,10 @@ function describeSubscriptions(sessionState) {
   const descriptions = new Map(
     manifest.subscriptions.map((entry) => [
       getCellKey(entry),
-      { state: entry.standby ? "standby" : "served", detail: `(priority ${entry.priority})` },
+      {
+        state: entry.standby ? "standby" : entry.bus === "monitor" ? "monitor" : "served",
+        detail: `(priority ${entry.priority})`,
+      },
     ]),
   );
   for (const state of DEGRADATION_STATES.toReversed()) {

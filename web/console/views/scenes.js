@@ -4,6 +4,7 @@ import { createElement } from "../../common/dom.js";
 import { createButton, createForm, createWriteButton } from "../buttons.js";
 import { createBadge, createBox, createField, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList, formatMbps } from "../format.js";
+import { isEqual } from "../layout-merge.js";
 import { showNotice } from "../notice.js";
 import { trackDisplacements } from "../pointer-guard.js";
 import { createDegradationTable } from "./degradations.js";
@@ -18,7 +19,7 @@ const MAX_PREVIEW_COUNT = 2;
  * @returns {import("../types.js").View}
  */
 export function createScenesPanel(session) {
-  const cards = createBox("cards");
+  const cards = createBox("cards scenes");
   const warning = createBox("capacity-warning");
   const nameInput = createElement("input", { required: true, disabled: session.isReadOnly });
 
@@ -27,14 +28,17 @@ export function createScenesPanel(session) {
     const name = text.trim();
     const scene = captureScene(session.state.manifest);
     const hasJustChanged = session.watchValue(captureScene)(session.state.manifest);
+    const draftHosts = session.listHostsWithDrafts();
     const isSaved = await session.enqueueWrite(() =>
       session.saveChange(({ scenes }) => {
         const oldName = Object.keys(scenes).find((other) => foldName(other) === foldName(name));
         const sentences = [
           hasJustChanged && "Someone else has just changed the subscriptions or layouts.",
+          draftHosts.length > 0 &&
+            `The scene will lack your unsaved layout of ${formatList(draftHosts, 3)}.`,
           oldName
             ? `The scene "${oldName}" already exists. Replace it?`
-            : hasJustChanged && "Store them anyway?",
+            : (hasJustChanged || draftHosts.length > 0) && "Store it anyway?",
         ];
         return {
           operations: [{ op: "set_scene", name, scene }],
@@ -51,6 +55,7 @@ export function createScenesPanel(session) {
     const operations = [{ op: "take_scene", name }];
     const isReplaced = session.watchValue(({ scenes }) => scenes[name]);
     const isPreempted = session.watchValue((manifest) => manifest.current_scene);
+    const isOverwriting = session.watchValue((manifest) => listReplacedLayouts(manifest, name));
     /** The demand that fits, or that the user has accepted. */
     let approvedDemand = "";
     /** @type {Preview | undefined} */
@@ -78,11 +83,15 @@ export function createScenesPanel(session) {
       }
       trackDisplacements(() => warning.replaceChildren());
       const isUnchecked = demand !== approvedDemand && !acceptedPreview;
-      const conflict = isReplaced(manifest)
-        ? `Someone else has just changed the scene "${name}". Take it anyway?`
-        : isPreempted(manifest) &&
-          ![name, null].includes(manifest.current_scene) &&
-          `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`;
+      const hasOtherScene = isPreempted(manifest) && ![name, null].includes(manifest.current_scene);
+      const conflict =
+        (isReplaced(manifest) &&
+          `Someone else has just changed the scene "${name}". Take it anyway?`) ||
+        (hasOtherScene &&
+          `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`) ||
+        (isOverwriting(manifest) &&
+          listReplacedLayouts(manifest, name).length > 0 &&
+          `Someone else has just saved a layout that "${name}" replaces. Take it anyway?`);
       const sentences = [
         isUnchecked && `Others keep changing the show, so "${name}" may not fit the uplinks.`,
         conflict || (isUnchecked && "Take it anyway?"),
@@ -90,7 +99,11 @@ export function createScenesPanel(session) {
       return {
         operations,
         question: sentences.filter(Boolean).join(" "),
-        questionSubject: [manifest.scenes[name], manifest.current_scene],
+        questionSubject: [
+          manifest.scenes[name],
+          manifest.current_scene,
+          listReplacedLayouts(manifest, name),
+        ],
       };
     };
     /** @type {() => Promise<boolean>} */
@@ -107,6 +120,12 @@ export function createScenesPanel(session) {
     trackDisplacements(() =>
       warning.replaceChildren(
         createElement("strong", {}, `"${name}" does not fit the uplinks, and was not taken.`),
+        preview.absent_hosts
+          ? createBox(
+              "warning",
+              `The plan lacks the uplinks of hosts that are down: ${formatList(preview.absent_hosts, 10)}`,
+            )
+          : "",
         createDegradationTable(preview.plan),
         createBox("hint", describeAssumedUplinks(preview)),
         createBox(
@@ -116,6 +135,7 @@ export function createScenesPanel(session) {
         ),
       ),
     );
+    warning.scrollIntoView({ block: "nearest" });
   }
 
   /** @param {string} name */
@@ -186,11 +206,26 @@ function foldName(name) {
 function serializeDemand({ hosts, tracks, subscriptions, scenes }, name) {
   const sceneHosts = scenes[name]?.hosts ?? {};
   return JSON.stringify([
-    hosts.map((host) => ({ ...host, layout: null })),
+    hosts.map((entry) =>
+      Object.hasOwn(sceneHosts, entry.host) ? { ...entry, layout: null } : entry,
+    ),
     tracks,
     sceneHosts,
-    subscriptions.filter(({ host }) => !Object.hasOwn(sceneHosts, host)),
+    subscriptions.filter(({ host, bus }) => bus === "monitor" || !Object.hasOwn(sceneHosts, host)),
   ]);
+}
+
+/**
+ * Returns the hosts' layouts that a take of the scene `name` would change.
+ *
+ * @param {Manifest} manifest
+ * @param {string} name
+ */
+function listReplacedLayouts({ hosts, scenes }, name) {
+  const sceneHosts = new Map(Object.entries(scenes[name]?.hosts ?? {}));
+  return hosts.filter(
+    ({ host, layout }) => !isEqual(sceneHosts.get(host)?.layout ?? layout, layout),
+  );
 }
 
 /** @param {Preview} preview */
@@ -212,12 +247,19 @@ function captureScene({ hosts, subscriptions }) {
   const entries = hosts
     .filter(({ role }) => role === "performer")
     .map(({ host, layout }) => {
-      const own = subscriptions.filter((subscription) => subscription.host === host);
+      // No take removes talkback, so none should start it again.
+      const own = subscriptions.filter((entry) => entry.host === host && entry.bus !== "monitor");
       return [
         host,
         {
           layout,
-          subscriptions: own.map(({ track, priority, standby }) => ({ track, priority, standby })),
+          subscriptions: own.map(({ track, priority, standby, quality, bus }) => ({
+            track,
+            priority,
+            standby,
+            quality,
+            bus: bus ?? "program",
+          })),
         },
       ];
     });

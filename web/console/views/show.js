@@ -1,18 +1,22 @@
 // The scenes, every source with its tally and its privacy buttons, and the alarms.
 
 import { createElement } from "../../common/dom.js";
-import { getLocalName, groupTracks, isRemoval } from "../analysis.js";
+import { isRemoval, listShowHosts } from "../analysis.js";
 import { createWriteButton } from "../buttons.js";
-import { createBadge, createBox, createFilter, renderChildren } from "../elements.js";
-import { describePacketLoss, formatIdentifier, formatList, formatTime } from "../format.js";
-import { getTallies } from "../tally.js";
+import { createBox, renderChildren } from "../elements.js";
+import { describePacketLoss, describeReleases, formatList } from "../format.js";
+import { describeBreak } from "../talkback.js";
+import { getTallies, HOST_FAULTS } from "../tally.js";
+import { summarizeEdits } from "./edit-summary.js";
 import { createScenesPanel } from "./scenes.js";
+import { createSourceCards } from "./source-cards.js";
 
 /** @import { Session } from "../session.js" */
-/** @import { Tally } from "../tally.js" */
 
 const HINT =
   "Red counts the broadcasts that receive and use a source. Blank and Mute remove its picture or sound at the publisher, from the next frame.";
+const RESTORE_ALARM =
+  "No edit is accepted until an administrator runs trackmesh director confirm-restore";
 
 /**
  * @param {Session} session
@@ -20,49 +24,21 @@ const HINT =
  */
 export function createShowView(session) {
   const scenes = createScenesPanel(session);
-  const filter = createFilter("Filter hosts", update);
-  const cards = createBox("cards");
+  const cards = createSourceCards(session);
   // Beside the sources, so that a new alarm moves no button.
   const alarms = createElement("aside", { className: "alarms", ariaLabel: "Alarms" });
 
   function update() {
     scenes.update();
-    const { manifest, status } = session.state;
-    const tallies = getTallies(session.state);
-    const groups = groupTracks(manifest).filter(({ host }) => filter.matches(host));
-    renderChildren(cards, groups, () =>
-      groups.map(({ tracks }) =>
-        createBox(
-          "card",
-          createBox("row"),
-          ...tracks.map(() => createBox("row", createBox("fields"), createBox("fields"))),
-        ),
-      ),
-    );
-    groups.forEach(({ host, tracks }, groupIndex) => {
-      const [heading, ...rows] = cards.children[groupIndex].children;
-      const state = status.hosts.find((other) => other.host === host)?.state ?? "not_joined";
-      renderChildren(heading, state, () => [
-        createElement("strong", {}, host),
-        state === "up" ? "" : createBadge(formatIdentifier(state), state),
-      ]);
-      tracks.forEach(({ track, kind }, index) => {
-        const tally = /** @type {Tally} */ (tallies.get(track));
-        // A change of the tally must not replace a button that is being pressed.
-        const [label, buttons] = rows[index].children;
-        renderChildren(label, [tally, [...tally.missingAt]], () => createLabel(track, tally));
-        renderChildren(buttons, [tally.removals, tally.isRemoved, tally.exposedAt.length > 0], () =>
-          createButtons(session, track, kind, tally),
-        );
-      });
-    });
+    cards.update();
+    const { status } = session.state;
+    const editSummaries = summarizeEdits(session.state);
     const entries = listAlarms(session.state);
-    renderChildren(alarms, entries, () => [
-      createElement("h2", {}, "Alarms"),
-      ...entries.map(([title, text]) =>
-        createBox("card", createElement("strong", {}, title), text),
-      ),
-      entries.length === 0 ? createBox("hint", "None") : "",
+    const withheldTracks = listWithheldTracks(status);
+    renderChildren(alarms, [entries, [...editSummaries], withheldTracks], () => [
+      ...createCardList("Alarms", entries),
+      ...withheldTracks.map((track) => createInputConfirmation(session, track)),
+      ...createCardList("Edits", [...editSummaries]),
     ]);
   }
 
@@ -70,17 +46,61 @@ export function createShowView(session) {
     "",
     scenes.element,
     createElement("h2", {}, "Sources"),
-    createBox("toolbar", filter.element, createBox("hint", HINT)),
-    cards,
+    createBox("toolbar", cards.filterElement, createBox("hint", HINT)),
+    cards.element,
   );
   return { element: createBox("show", controls, alarms), update };
 }
 
+/**
+ * @param {string} heading
+ * @param {string[][]} entries Each with a title and a text.
+ */
+function createCardList(heading, entries) {
+  return [
+    createElement("h2", {}, heading),
+    ...entries.map(([title, text]) => createBox("card", createElement("strong", {}, title), text)),
+    entries.length === 0 ? createBox("hint", "None") : "",
+  ];
+}
+
+/**
+ * Lists the tracks whose input waits for a `confirm_input` operation.
+ *
+ * @param {import("../types.js").Status} status
+ */
+function listWithheldTracks({ hosts }) {
+  const encoders = hosts.flatMap(({ measurement }) => measurement?.encoders ?? []);
+  const withheld = encoders.filter(({ reason }) => reason?.includes("confirm_input"));
+  return [...new Set(withheld.map(({ track }) => track))];
+}
+
+/**
+ * @param {Session} session
+ * @param {string} track
+ */
+function createInputConfirmation(session, track) {
+  const change = {
+    operations: [{ op: "confirm_input", track }],
+    question: `If the encoder of ${track} is behind, this airs what an edit hid. Has its host confirmed that it is live?`,
+  };
+  const confirmInput = () => session.enqueueWrite(() => session.saveChange(() => change));
+  return createBox(
+    "card",
+    createElement("strong", {}, track),
+    "Withheld, because its encoder may be behind. ",
+    createWriteButton(session, "It is live", confirmInput, { ariaLabel: `Confirm ${track}` }),
+  );
+}
+
 /** @param {import("../types.js").SessionState} state */
 function listAlarms(state) {
-  const downHosts = state.status.hosts.filter((host) => host.state === "down");
+  const lostHosts = listShowHosts(state.status).filter((host) =>
+    ["down", "left"].includes(host.state),
+  );
   const tallies = [...getTallies(state)];
   return [
+    ...(state.status.restore_unconfirmed ? [["Restore", RESTORE_ALARM]] : []),
     ...state.edits
       .filter((edit) => edit.verdict === "pending" && isRemoval(edit))
       .map(({ track, operation }) => [track, `The ${operation.type} is not confirmed yet`]),
@@ -93,7 +113,11 @@ function listAlarms(state) {
         track,
         `May still be on air at ${formatList(exposedAt, 10)}`,
       ]),
-    ...downHosts.map(({ host }) => [host, "The host is down"]),
+    ...listOffAirAlarms(state),
+    ...lostHosts.map((entry) => [entry.host, `The host ${HOST_FAULTS[entry.state]}`]),
+    ...state.status.hosts
+      .filter(({ release }) => release)
+      .map((entry) => [entry.host, describeReleases(entry, state.status)]),
     ...state.status.packet_losses.map((loss) => ["Packet loss", describePacketLoss(loss)]),
     ...tallies.flatMap(([track, { missingAt }]) =>
       [...missingAt].map(([cause, hosts]) => [
@@ -104,65 +128,8 @@ function listAlarms(state) {
   ];
 }
 
-/**
- * @param {string} track
- * @param {Tally} tally
- */
-function createLabel(track, { onAirAt, unconfirmedAt, exposedAt, missingAt, sourceFault }) {
-  const uncertainAt = [...unconfirmedAt, ...exposedAt];
-  let [className, text, title] = ["", missingAt.size > 0 ? "!" : "", "Not on air"];
-  if (onAirAt.length > 0)
-    [className, text, title] = [
-      "on-air",
-      `${onAirAt.length}`,
-      `On air at ${formatList(onAirAt, 10)}`,
-    ];
-  else if (uncertainAt.length > 0)
-    [className, text, title] = ["alarm", "?", `Possibly on air at ${formatList(uncertainAt, 10)}`];
-  else if (sourceFault) title += `: ${sourceFault}`;
-  const alarmClass = missingAt.size > 0 ? "missing" : "";
-  return [
-    createElement("span", { className: `tally ${className} ${alarmClass}`, title }, text),
-    createElement(
-      "span",
-      { className: sourceFault ? "name inactive" : "name" },
-      getLocalName(track),
-    ),
-  ];
-}
-
-/**
- * Restore never appears where Blank or Mute was, so that no late or repeated click can undo those.
- *
- * @param {Session} session
- * @param {string} track
- * @param {string} kind
- * @param {Tally} tally
- */
-function createButtons(session, track, kind, { removals, isRemoved, exposedAt }) {
-  const [type, text, imminentText, removedText] =
-    kind === "video"
-      ? /** @type {const} */ (["blank", "Blank", "Blanking", "Blanked"])
-      : /** @type {const} */ (["mute", "Mute", "Muting", "Muted"]);
-  const doneText = !isRemoved ? imminentText : exposedAt.length > 0 ? "Uncertain" : removedText;
-  // An edit takes only one `clear`.
-  const clearable = removals.filter(({ endUs }) => !endUs);
-  if (clearable.length > 0) {
-    const restoreSource = () =>
-      Promise.all(
-        clearable.map(({ id }) => session.submitEdit(track, { type: "clear", edit_id: id })),
-      );
-    return [
-      createWriteButton(session, "Restore", restoreSource, { ariaLabel: `Restore ${track}` }),
-      createElement("span", { className: "privacy warning" }, doneText),
-    ];
-  }
-  const endUs = Math.max(0, ...removals.map((removal) => removal.endUs ?? 0));
-  return [
-    endUs > 0 ? createBadge(`${doneText} until ${formatTime(endUs)}`, "pending") : "",
-    createWriteButton(session, text, () => session.submitEdit(track, { type }), {
-      ariaLabel: `${text} ${track}`,
-      className: "privacy",
-    }),
-  ];
+/** @param {import("../types.js").SessionState} state */
+function listOffAirAlarms({ manifest }) {
+  const description = describeBreak(manifest);
+  return description ? [["Break", description]] : [];
 }

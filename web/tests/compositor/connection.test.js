@@ -1,6 +1,10 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { writeFile } from "node:fs/promises";
+import { json } from "node:stream/consumers";
 import { test } from "node:test";
+
+import WebSocket from "ws";
 
 import { startProcess } from "../support/process.js";
 import { Show, listColorChanges } from "./show.js";
@@ -37,6 +41,23 @@ test("the page reports an outage of its daemon, and resumes without a failed han
     compositor.logLines.filter((line) => line.includes("WebSocket")),
     [],
   );
+});
+
+test("a crop that was set during an outage applies from the first picture", async (context) => {
+  const { show, compositor, host, restartHost } = await startViewer(context);
+  process.kill(host.pid, "SIGKILL");
+  // The layout waits for a slot that never has a picture. The crop keeps only the green half.
+  await show.startUndecodableScreen();
+  const crop = { x: 0.6, y: 0.2, width: 0.4, height: 0.4 };
+  await show.setLayout("host-02", {
+    slots: [
+      { name: "undecodable", source: "host-00/screen" },
+      { name: "main", source: "host-00/camera", crop },
+    ],
+  });
+  await restartHost();
+  const pictures = await compositor.waitForPicture(({ color }) => color === "green");
+  assert.deepEqual(listColorChanges(pictures), ["red", "transparent", "green"]);
 });
 
 test("a daemon with a new token is reported, and a URL with that token plays", async (context) => {
@@ -82,4 +103,17 @@ test("a daemon that hangs is reported, and the page resumes with it", async (con
     .finally(() => process.kill(host.pid, "SIGCONT"));
   await compositor.waitForColors([[0.25, 0.7, "red"]]);
   assert(await alert.isHidden());
+});
+
+test("a wrong option of a frame reader is refused with its value", async (context) => {
+  const show = await Show.start(context, { publishers: [] });
+  const { api_url: apiUrl, token } = show.cluster.getHost("host-02");
+  for (const [query, expectedDetail] of [
+    ["kind=text", /kind=.*text.* must be either video or audio/],
+    ["batch_delay_ms=-1", /batch_delay_ms="-1" must be an integer/],
+  ]) {
+    const socket = new WebSocket(`${apiUrl}/v1/frames?token=${token}&${query}`);
+    const [, response] = await once(socket, "unexpected-response");
+    assert.match((await json(response)).detail, expectedDetail);
+  }
 });

@@ -6,6 +6,8 @@ import { Show, listColorChanges } from "./show.js";
 const MASK = { type: "mask", x: 0.2, y: 0.4, width: 0.2, height: 0.3 };
 const MAX_MASK_COUNT = 20;
 const MIN_HOLD_MS = 100;
+/** The frames of 200 ms, after which the page takes a picture to be held. */
+const MIN_HELD_FRAME_COUNT = 6;
 /** Offsets that differ by one frame put the target on each position among the B-frames. */
 const MASK_OFFSETS_US = [1_000_000, 1_033_000, 1_067_000];
 
@@ -30,18 +32,27 @@ for (const [description, publisher, color] of [
       if (boundary === null) return false;
       const pictures = await compositor.waitForPicture(({ barcode }) => barcode >= boundary);
       // A picture that a stall of the encoder leaves on screen is drawn again, with later edits.
+      // A stall of the page can shorten the time between both drawings, but then skips frames.
+      const isShown = (number) => pictures.some(({ barcode }) => barcode === number);
       const isHeld = (picture, previous) =>
         picture.barcode === previous?.barcode &&
-        picture.unixTimeMs - previous.unixTimeMs >= MIN_HOLD_MS;
+        (picture.unixTimeMs - previous.unixTimeMs >= MIN_HOLD_MS || !isShown(picture.barcode + 1));
+      // If the frames before the boundary are lost, the last one can be held from its first drawing.
+      const { barcode: lastNumber } = pictures.findLast(({ barcode }) => barcode < boundary) ?? {};
+      const precedesLoss = ({ barcode }) =>
+        barcode === lastNumber && boundary - barcode >= MIN_HELD_FRAME_COUNT;
       for (const [index, picture] of pictures.entries()) {
         if (picture.barcode < start) continue;
-        if (picture.color === "black" && isHeld(picture, pictures[index - 1])) continue;
+        const mayHaveLaterEdits = isHeld(picture, pictures[index - 1]) || precedesLoss(picture);
+        if (picture.color === "black" && mayHaveLaterEdits) continue;
         const expectedColor = picture.barcode < boundary ? colorBefore : colorAfter;
-        assert.equal(picture.color, expectedColor, `frame=${picture.barcode} boundary=${boundary}`);
+        const neighbors = pictures
+          .slice(Math.max(0, index - 3), index + 4)
+          .map((neighbor) => `${neighbor.barcode} ${neighbor.color} at ${neighbor.unixTimeMs}`);
+        const message = `frame=${picture.barcode} boundary=${boundary} pictures=${neighbors}`;
+        assert.equal(picture.color, expectedColor, message);
       }
-      return [boundary - 1, boundary].every((number) =>
-        pictures.some(({ barcode }) => barcode === number),
-      );
+      return [boundary - 1, boundary].every(isShown);
     }
 
     // A loaded machine may skip a frame next to the target. Any wrong frame fails at once.
@@ -84,4 +95,20 @@ test("edits in force apply from the first picture, also on the publisher's page"
       "black",
     ]);
   }
+});
+
+test("a crop edit leaves no black line at the edges of its slot", async (context) => {
+  const track = "host-00/camera";
+  const show = await Show.start(context, { publishers: ["host-00"] });
+  // Each edge is inside a chroma sample, which the publisher blackens.
+  const crop = { x: 0.103, y: 0.253, width: 0.3, height: 0.3 };
+  await show.submitEdit(track, { type: "crop", ...crop });
+  await show.showSource("host-02", track);
+  const compositor = await show.openPage("host-02");
+  await compositor.waitForColors([
+    [0.01, 0.5, "red"],
+    [0.99, 0.5, "red"],
+    [0.5, 0.01, "red"],
+    [0.5, 0.99, "red"],
+  ]);
 });

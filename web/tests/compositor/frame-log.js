@@ -26,14 +26,16 @@ export class FrameLog {
     return waitUntil(`${frameCount} frames arrive`, () => this.#frames.length >= expectedLength);
   }
 
+  /** Returns the first keyframe from `startIndex` of the log on. */
+  waitForKeyframe(startIndex) {
+    return waitUntil("a keyframe arrives", () =>
+      this.#frames.slice(startIndex).find((frame) => frame.keyframe),
+    );
+  }
+
   /** Returns the burnt-in number of the next keyframe to arrive. */
   async waitForKeyframeNumber() {
-    const start = this.#frames.length;
-    return this.#readFrameNumber(
-      await waitUntil("a keyframe arrives", () =>
-        this.#frames.slice(start).find((frame) => frame.keyframe),
-      ),
-    );
+    return this.#readFrameNumber(await this.waitForKeyframe(this.#frames.length));
   }
 
   /**

@@ -79,12 +79,28 @@ for (const [description, hideSource] of [
   });
 }
 
+test("a blank hides the held picture of a hung publisher before its verdict", async (context) => {
+  const { show, compositor } = await startRedSource(context);
+  const { pid } = show.cluster.getHost("host-00");
+  process.kill(pid, "SIGSTOP");
+  show.deferCleanup(() => process.kill(pid, "SIGCONT"));
+  const reply = show.submitEdit(TRACK, { type: "blank" }).catch(() => {});
+  await compositor.waitForPicture(({ color }) => color === "transparent");
+  const { edits } = await show.cluster.callSessionApi("edits");
+  assert.deepEqual(
+    edits.map(({ verdict }) => verdict),
+    ["pending"],
+  );
+  await reply;
+});
+
 test("the picture of a dead publisher expires, and a later cut does not bring it back", async (context) => {
   const { show, compositor } = await startRedSource(context);
   process.kill(show.cluster.getHost("host-00").pid, "SIGKILL");
   await waitForEmptySlot(compositor);
   await show.setLayout("host-02", { slots: [{ name: "other", source: TRACK, label: "Other" }] });
-  await compositor.page.getByText("Other").waitFor();
+  await compositor.page.getByText("Other").waitFor({ state: "attached" });
+  assert(await compositor.page.getByText("Other").isHidden(), "an empty slot has no label");
   assert.deepEqual(listColorChanges(await compositor.listPictures()), ["red", "transparent"]);
 });
 

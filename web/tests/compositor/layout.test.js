@@ -66,6 +66,15 @@ test("the page draws position, stacking, crop, chroma key and labels", async (co
     [0.6, 0.25, "red"],
   ]);
   await slotPage.waitForColors([[0.01, 0.5, "transparent"]]);
+
+  // A square canvas spans the page from x=0.22 to x=0.78.
+  await show.setLayout("host-02", { ...LAYOUT, canvas_size: { width: 1080, height: 1080 } });
+  await compositor.waitForColors([
+    [0.21, 0.25, "transparent"],
+    [0.23, 0.25, "red"],
+    [0.77, 0.9, "magenta"],
+    [0.79, 0.9, "transparent"],
+  ]);
 });
 
 test("a slot keeps playing its old source until the new one decodes", async (context) => {
@@ -110,7 +119,7 @@ test("a removed slot goes at once, and an undecodable one appears at the timeout
 
   const added = { name: "added", source: "host-00/camera", region: RIGHT_TOP, label: "Added" };
   await show.setLayout("host-02", { slots: [added] });
-  await compositor.page.getByText("Added").waitFor();
+  await compositor.page.getByText("Added").waitFor({ state: "attached" });
   assert.deepEqual(await compositor.page.evaluate(() => window.probe.labelChanges), [
     "Removed",
     "",

@@ -147,15 +147,23 @@ function runStage(steps) {
       terminate() {}
     };
     const { Stage } = await import("/compositor/video/stage.js");
-    const stage = new Stage({ clock: { getPlayoutUs: () => 0 }, getAddress: () => ({}) });
-    const applyStep = ({ source, received = ["first", "second", "third"] }) =>
-      stage.applySelection({
-        slots: [{ source, label: source, region: { x: 0, y: 0, width: 1, height: 1 } }],
-        bufferedVideoTracks: received,
-        standbyVideoTracks: [],
-        isReceived: (track) => received.includes(track),
-        isPublisherAbsent: () => false,
-      });
+    const { selectMedia } = await import("/compositor/selection.js");
+    const stage = new Stage({ clock: { getPlayoutUs: () => 0 }, delayMs: 300 });
+    const tracks = ["first", "second", "third"];
+    const applyStep = ({ source, received = tracks, removed = [] }) => {
+      const slots = [{ source, label: source, region: { x: 0, y: 0, width: 1, height: 1 } }];
+      const composition = {
+        layout: { slots },
+        subscriptions: received.map((track) => ({ track, kind: "video", standby: false })),
+        unsubscribed_tracks: tracks.filter((track) => ![...received, ...removed].includes(track)),
+        own_video_tracks: [],
+        own_audio_tracks: [],
+        monitor_subscriptions: [],
+        off_air_tracks: [],
+        absent_hosts: [],
+      };
+      stage.applySelection(selectMedia(composition, { slotName: null }));
+    };
     applyStep({ source: "first" });
     const bitmap = await createImageBitmap(new ImageData(new Uint8ClampedArray(4).fill(255), 1));
     const pictures = [{ viewId: 0, dueUs: 0, bitmap }];
@@ -194,16 +202,30 @@ test("each cut has the whole timeout for its source, and a repeated layout has n
   assert.deepEqual(shown, ["first", "first", "first", ""]);
 });
 
-test("an unsubscribed source goes 100 ms later, whatever cuts precede or follow", async () => {
-  const received = ["second", "third"];
+test("a source that a take unsubscribes stays until the timeout of its successor", async () => {
   const shown = await runStage([
-    { timeMs: 1000, source: "second" },
-    { timeMs: 2000, source: "third", received },
-    { timeMs: 2099, source: "second", received },
-    { timeMs: 2100 },
+    { timeMs: 1000, source: "second", received: ["second"] },
+    { timeMs: 3499, source: "second", received: ["second", "third"] },
+    { timeMs: 3500 },
   ]);
-  assert.deepEqual(shown, ["first", "first", "first", ""]);
+  assert.deepEqual(shown, ["first", "first", ""]);
 });
+
+for (const [description, removal] of [
+  ["unsubscribed after its take", {}],
+  ["removed from the session", { source: "third", removed: ["first"] }],
+]) {
+  test(`a source that is ${description} goes 100 ms later, whatever cuts follow`, async () => {
+    const step = { source: "second", received: ["second", "third"], ...removal };
+    const shown = await runStage([
+      { timeMs: 1000, source: "second" },
+      { timeMs: 2000, ...step },
+      { timeMs: 2099, ...step, source: step.source === "third" ? "second" : "third" },
+      { timeMs: 2100 },
+    ]);
+    assert.deepEqual(shown, ["first", "first", "first", ""]);
+  });
+}
 
 test("a held picture stays while its publisher reports it as current", () => {
   for (const [reportedUs, isHeld] of [
@@ -222,6 +244,32 @@ test("a held picture stays while its publisher reports it as current", () => {
   }
 });
 
+test("a hang of the daemon for less than 1 s keeps the connection, at any phase of its clock", async () => {
+  const silenceMs = await page.evaluate(async () => {
+    const sockets = [];
+    let [runTimer, isConnected] = [undefined, true];
+    window.setInterval = (callback) => void (runTimer = callback);
+    window.fetch = async () => Response.json({});
+    navigator.locks.request = (_name, openSocket) => openSocket();
+    window.WebSocket = class {
+      index = sockets.push(this);
+      close() {}
+    };
+    const { watchHost } = await import("/compositor/host-connection.js");
+    const yieldToPage = () => new Promise((resolve) => setTimeout(resolve));
+    watchHost("token", { onMessage() {}, onDisconnected: () => (isConnected = false) });
+    while (sockets.length < 2) await yieldToPage();
+    sockets[1].onmessage({ data: "{}" });
+    let elapsedMs = 0;
+    for (; isConnected; elapsedMs += 100) {
+      runTimer();
+      await yieldToPage();
+    }
+    return elapsedMs;
+  });
+  assert.equal(silenceMs, 1300);
+});
+
 test("the audio worker discards what has waited through its stall", async () => {
   const events = await page.evaluate(async () => {
     let [nowMs, decodeFrame] = [0, undefined];
@@ -232,7 +280,9 @@ test("the audio worker discards what has waited through its stall", async () => 
     window.WebSocket = class {
       constructor() {
         log.push("open");
-        const metadata = new TextEncoder().encode('{"timestamp_us": 0, "edits": []}');
+        const metadata = new TextEncoder().encode(
+          '{"track": "a/b", "timestamp_us": 0, "edits": []}',
+        );
         const message = Uint8Array.from([0, 0, 0, metadata.length, ...metadata, 0xf8, 1, 2, 3]);
         decodeFrame = () => this.onmessage({ data: message.buffer });
       }
@@ -252,9 +302,9 @@ test("the audio worker discards what has waited through its stall", async () => 
     await import("/compositor/audio/decoder-worker.js");
     const mixerPort = { postMessage: ({ type }) => log.push(type) };
     window.onmessage({ data: { type: "open", mixerPort } });
-    window.onmessage({ data: { type: "tracks", addresses: [{ track: "a/b", path: "/" }] } });
+    window.onmessage({ data: { type: "reception", reception: { paths: ["/"], tracks: ["a/b"] } } });
     for (nowMs of [1000, 2000, 8000, 8020]) decodeFrame();
     return log;
   });
-  assert.deepEqual(events, ["open", "chunk", "chunk", "close", "remove", "open", "chunk"]);
+  assert.deepEqual(events, ["open", "chunk", "chunk", "remove", "close", "open", "chunk"]);
 });

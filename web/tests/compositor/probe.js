@@ -51,10 +51,10 @@ export function installProbe(barcodeBitCount) {
   const { connect } = AudioNode.prototype;
   AudioNode.prototype.connect = function (destination) {
     if (destination === this.context.destination) {
-      probe.analyser ??= new AnalyserNode(this.context, {
-        fftSize: 16_384,
-        smoothingTimeConstant: 0,
-      });
+      if (probe.analyser?.context !== this.context) {
+        const options = { fftSize: 16_384, smoothingTimeConstant: 0 };
+        probe.analyser = new AnalyserNode(this.context, options);
+      }
       connect.call(this, probe.analyser);
     }
     return connect.call(this, destination);

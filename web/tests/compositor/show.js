@@ -5,6 +5,7 @@ import WebSocket from "ws";
 import { launchBrowser } from "../support/browser.js";
 import { Cluster } from "../support/cluster.js";
 import { buildTestPicture, buildTrackOperations, startEncoder } from "../support/encoder.js";
+import { retryAssertion } from "../support/wait.js";
 import { CompositorPage } from "./compositor-page.js";
 import { FrameLog } from "./frame-log.js";
 
@@ -67,6 +68,17 @@ export class Show {
     socket.on("close", () => clearInterval(timer));
     this.deferCleanup(() => socket.terminate());
     return socket;
+  }
+
+  /** Adds the track `host-00/screen`, whose frames arrive but never give a picture. */
+  async startUndecodableScreen() {
+    const track = "host-00/screen";
+    await this.cluster.submitChange([
+      { op: "add_track", track, kind: "video", bitrate_bps: 100_000 },
+    ]);
+    await retryAssertion(() =>
+      this.startRawPublisher("screen", { keyframe: false, payload: [1, 2, 3] }),
+    );
   }
 
   /** Sets the layout of `host`, and subscribes it to `subscriptions` and to the layout's sources. */

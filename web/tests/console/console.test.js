@@ -121,7 +121,7 @@ test("the tally follows a scheduled blank or clear only from its target", async 
   await submitEdit(track, { type: "clear", edit_id: id }, 3_600_000_000);
   await page.reload();
   await page.getByText(/^Blanked until \d/).waitFor();
-  assert.equal(await tab.getButton(`Restore ${track}`).count(), 0);
+  assert(await tab.getButton(`Blank ${track}`).isVisible());
 });
 
 test("a proxy's error is not shown as a saved change, and a form waits for its request", async () => {

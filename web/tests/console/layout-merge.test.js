@@ -9,6 +9,16 @@ function parseLayout(text) {
   return { slots: slots.map(([name, label = null]) => ({ name, label })), background: null };
 }
 
+test("a label for a slot's old source conflicts with its new source, whoever made which", () => {
+  const [base, labeled, replaced] = [{}, { label: "Aoi" }, { source: "ren/camera" }].map(
+    (change) => ({
+      slots: [{ name: "main", source: "aoi/camera", label: null, ...change }],
+    }),
+  );
+  assert.deepEqual(mergeLayouts(base, labeled, replaced).conflicts, ['the source of "main"']);
+  assert.deepEqual(mergeLayouts(base, replaced, labeled).conflicts, ['the source of "main"']);
+});
+
 test("layouts merge by slot and field, and only different changes to one value conflict", () => {
   for (const [draft, saved, expected, conflicts] of [
     ["a:1 b c", "a b:2 c", "a:1 b:2 c", []],

@@ -4,7 +4,7 @@ import WebSocket from "ws";
 
 /** Publishes 10 opaque frames a second to `track` of `host`, until `stop()`. */
 export async function startPublisher(host, track) {
-  const url = `${host.api_url}/v1/publish/${encodeURIComponent(track)}`;
+  const url = `${host.api_url}/v1/publish/${encodeURIComponent(track)}?format=opaque`;
   const socket = new WebSocket(url, { headers: { authorization: `Bearer ${host.token}` } });
   await once(socket, "open");
   const publisher = { metadata: { keyframe: true }, stop: () => socket.terminate() };

@@ -131,8 +131,9 @@ test("a cell that changes under the pointer is not toggled back without a questi
   assert.equal((await getManifest()).version, version);
 });
 
-test("repeated clicks blank once at any interval, and Restore ends every producer's blank", async () => {
+test("repeated clicks blank once at any interval, and a confirmed Restore ends every producer's blank", async () => {
   await tab.openView("Show");
+  tab.acceptsQuestions = true;
   const listEdits = async () => (await cluster.callSessionApi("edits")).edits;
   for (const intervalMs of [0, 150, 700]) {
     const count = (await listEdits()).length;
@@ -147,7 +148,8 @@ test("repeated clicks blank once at any interval, and Restore ends every produce
     await cluster.callSessionApi("edits", { track: CAMERA, operation: { type: "blank" } });
     await page.reload();
     await tab.getButton(`Restore ${CAMERA}`).dblclick();
-    await tab.getButton(`Blank ${CAMERA}`).waitFor();
+    await page.getByText("Blanked").waitFor({ state: "detached" });
+    assert.equal(tab.questions.splice(0).length, 1);
     const types = (await listEdits()).slice(count).map(({ operation }) => operation.type);
     assert.deepEqual(types, ["blank", "blank", "clear", "clear"]);
   }

@@ -25,7 +25,7 @@ const TICKS_PER_SECOND = 90_000;
 
 function startEncoder(session) {
   return session.startFfmpeg(`-filter_complex ${SOURCES} ${H264_OPTIONS} ${LOW_DELAY_OPTIONS}
-    -c:a libopus -ac 2 -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+    -c:a libopus -ac 2 -f mpegts ${session.buildIngestUrl()}`);
 }
 
 function decodeRecording(bytes, options) {
@@ -122,7 +122,7 @@ test("a still picture stays in the output until its source ends", async (context
     -t 70 -vf select='not(between(n,25,149))' -fps_mode passthrough ${H264_OPTIONS} -bf 0
     -c:a libopus ${clipPath}`);
   const encoder = await session.startFfmpeg(`-re -i ${clipPath} -c copy -max_interleave_delta 50000
-    -pes_payload_size 0 -flush_packets 1 -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+    -pes_payload_size 0 -flush_packets 1 -f mpegts ${session.buildIngestUrl()}`);
   await session.waitForFrames(["camera"], 50);
   for (const recording of recordings) {
     assert.deepEqual(new Set(decodeLuma(getBytes(recording))), new Set([255]));
@@ -159,8 +159,8 @@ test("a slide whose successor was refused turns black", async (context) => {
 test("the first picture of an encoder without audio stays until the encoder disconnects", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const recording = await startRecording(session.buildOutputUrl("track=camera"));
-  const url = buildApiUrl(session.publisher, "/v1/ingest");
-  const request = http.request(url, { method: "POST" }).on("error", () => {});
+  const [videoUrl, url] = ["video=camera", "audio=voice"].map((it) => session.buildIngestUrl(it));
+  const request = http.request(videoUrl, { method: "POST" }).on("error", () => {});
   session.addCleanup(() => request.destroy());
   await session.startFfmpeg(`-re -f lavfi -i sine=sample_rate=48000 -c:a libopus -f mpegts ${url}`);
   await session.waitForFrames(["voice"], 1);

@@ -6,7 +6,7 @@ import { setTimeout } from "node:timers/promises";
 
 import { retryAssertion, waitUntil } from "../support/wait.js";
 import { H264_OPTIONS, LOW_DELAY_OPTIONS, probeRecording, runTool } from "./ffmpeg.js";
-import { EncoderSession, buildApiUrl } from "./session.js";
+import { EncoderSession } from "./session.js";
 
 const PACKET_BYTES = 188;
 const [PMT_PID, AUDIO_PID] = [0x1000, 0x101];
@@ -29,7 +29,7 @@ function getPid(packet) {
 
 /** Sends `packets` in real time. A missing one only takes its time. */
 async function sendPackets(session, packets) {
-  const request = http.request(buildApiUrl(session.publisher, "/v1/ingest"), { method: "POST" });
+  const request = http.request(session.buildIngestUrl("video=camera"), { method: "POST" });
   const startMs = performance.now();
   for (let index = 0; index < packets.length; index += 10) {
     await setTimeout(
@@ -43,6 +43,8 @@ async function sendPackets(session, packets) {
 
 test("video continues while audio joins the program and loses a packet", async (context) => {
   const session = await EncoderSession.startForTest(context);
+  await session.cluster.submitChange([{ op: "remove_track", track: "host-00/music" }]);
+  await session.restartPublisher("SIGTERM");
   const videoOnlyTable = encodePackets("-an").find((packet) => getPid(packet) === PMT_PID);
   const packets = encodePackets("-c:a aac").map((packet, index) => {
     if (index < PACKETS_PER_SECOND && getPid(packet) === PMT_PID) return videoOnlyTable;
@@ -62,7 +64,7 @@ test("a keyframe that nearly fills the uplink until its deadline is reported", a
   const session = await EncoderSession.startForTest(context);
   await session.startFfmpeg(`-re -f lavfi -i color=gray:size=1280x720:rate=1,noise=alls=100:allf=u
     -c:v libx264 -preset ultrafast -tune zerolatency -qp 24 -g 1 -pix_fmt yuv420p
-    -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+    -f mpegts ${session.buildIngestUrl("video=camera")}`);
   await retryAssertion(async () => {
     const [{ streams }] = await session.listConnections();
     assert.match(streams[0].warning, /payload_bytes=\d+ occupies the uplink for transfer_ms=\d+/);
@@ -75,7 +77,7 @@ test("audio in packets of 700 ms is published from its first frame to its last",
     -tune zerolatency -vf realtime -c:a aac -b:a 24k -muxdelay 1.4 -f mpegts`;
   const { stdout } = runTool(`ffmpeg -v error ${options.replace("realtime", "null")} -`);
   const expected = probeRecording(stdout).packets.filter((packet) => packet.stream_index === 1);
-  await session.startFfmpeg(`${options} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  await session.startFfmpeg(`${options} ${session.buildIngestUrl()}`);
   const { streams } = await waitUntil("the connection has closed", async () =>
     (await session.listConnections()).find(({ open }) => !open),
   );

@@ -17,65 +17,36 @@ import {
   assertIncreasingTimestamps,
   buildSourceOptions,
 } from "./ffmpeg.js";
-import { EncoderSession, buildApiUrl } from "./session.js";
+import { EncoderSession, FIRST_TRACKS_QUERY, buildApiUrl } from "./session.js";
 
 const OPTIONS = `${H264_OPTIONS} ${LOW_DELAY_OPTIONS} -c:a aac -f mpegts`;
 const FIRST_TRACKS = ["camera", "voice"];
 
-const startEncoder = (session, url, pairCount) =>
-  session.startFfmpeg(`${buildSourceOptions(pairCount)} ${OPTIONS} ${url}`);
+const startEncoder = (session, url) =>
+  session.startFfmpeg(`${buildSourceOptions()} ${OPTIONS} ${url}`);
 
-test("a renamed or removed track moves no other stream, also after a restart", async (context) => {
+test("an encoder must name its track while the host has several of its kind", async (context) => {
   const session = await EncoderSession.startForTest(context);
-  const url = buildApiUrl(session.publisher, "/v1/ingest");
-  await startEncoder(session, url, 2);
-  await session.waitForFrames(["screen", "music"], 1);
-  await session.cluster.submitChange([
-    { op: "remove_track", track: "host-00/camera" },
-    { op: "remove_track", track: "host-00/voice" },
-    { op: "add_track", track: "host-00/speech", kind: "audio", bitrate_bps: 160_000 },
-  ]);
-  await session.restartPublisher("SIGKILL");
-  await startEncoder(session, url, 2);
-  const { streams } = await waitUntil("the streams are mapped", async () =>
-    (await session.listConnections()).find((connection) => connection.streams.length > 0),
+  const url = session.buildIngestUrl("video=camera");
+  await startEncoder(session, url);
+  const { error } = await waitUntil("the encoder is refused", async () =>
+    (await session.listConnections()).find((connection) => connection.error),
   );
-  assert.equal(streams.map(({ track }) => track).join(), "camera,speech,screen,music");
+  assert.match(error, /several, \["voice", "music"\]; add audio=TRACK/);
+  assert.deepEqual(Object.values(session.frames).flat(), []);
+  await session.cluster.submitChange([{ op: "remove_track", track: "host-00/music" }]);
+  await session.restartPublisher("SIGKILL");
+  await startEncoder(session, url);
+  await session.waitForFrames(FIRST_TRACKS, 10);
 });
 
-for (const isAddedFirst of [true, false]) {
-  test(`a removed camera takes no other source's track, with isAddedFirst=${isAddedFirst}`, async (context) => {
-    const session = await EncoderSession.startForTest(context);
-    const url = buildApiUrl(session.publisher, "/v1/ingest");
-    await startEncoder(session, url);
-    await session.waitForFrames(["camera"], 1);
-    const changes = [
-      { op: "remove_track", track: "host-00/camera" },
-      { op: "add_track", track: "host-00/slides", kind: "video", bitrate_bps: 500_000 },
-    ];
-    for (const change of isAddedFirst ? changes.toReversed() : changes) {
-      await session.cluster.submitChange([change]);
-    }
-    if (!isAddedFirst) session.addCleanup((await startPublisher(session.publisher, "slides")).stop);
-    await session.waitForFrames(["voice"], 25);
-    await startEncoder(session, url);
-    const { streams } = await waitUntil("the second encoder is mapped", async () =>
-      (await session.listConnections()).filter((connection) => connection.streams.length > 0).at(1),
-    );
-    assert.equal(streams.map(({ track }) => track).join(), "camera,voice");
-  });
-}
-
-for (const query of ["", "audio="]) {
+for (const query of [FIRST_TRACKS_QUERY, "video=camera&audio="]) {
   test(`a replaced encoder resumes once its tracks are vacant, with query="${query}"`, async (context) => {
     const session = await EncoderSession.startForTest(context);
     const [udpUrl] = await session.enableIngestListeners();
     await startEncoder(session, udpUrl);
     await session.waitForFrames(FIRST_TRACKS, 10);
-    const other = await startEncoder(
-      session,
-      buildApiUrl(session.publisher, `/v1/ingest?${query}`),
-    );
+    const other = await startEncoder(session, session.buildIngestUrl(query));
     await waitUntil("the other encoder is on air", async () => {
       const { transport, streams } = (await session.listConnections()).at(-1);
       return transport === "http" && streams[0]?.passed_frames > 25;
@@ -112,7 +83,7 @@ test("a pause of the host returns no track to a replaced encoder", async (contex
 
 test("a refused pipe is published once its track exists", async (context) => {
   const session = await EncoderSession.startForTest(context);
-  const [, , pipePath] = await session.enableIngestListeners("video=slides");
+  const [, , pipePath] = await session.enableIngestListeners("video=slides&audio=voice");
   await startEncoder(session, pipePath);
   await waitUntil("the pipe is refused", async () => (await session.listConnections())[0].error);
   await session.cluster.submitChange([
@@ -125,7 +96,7 @@ test("input that has waited for a paused host is not published as current", asyn
   const session = await EncoderSession.startForTest(context);
   process.kill(session.publisher.pid, "SIGSTOP");
   try {
-    const url = buildApiUrl(session.publisher, "/v1/ingest");
+    const url = session.buildIngestUrl();
     const encoder = await startEncoder(session, `-progress pipe:2 ${url}`);
     await waitUntil("the encoder sends", () => /frame=[1-9]/.test(encoder.getLog()));
     await setTimeout(1000);
@@ -141,7 +112,7 @@ test("input that has waited for a paused host is not published as current", asyn
 test("an encoder without a token gets a track only after the one with a token has stopped", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const [udpUrl, tcpUrl] = await session.enableIngestListeners();
-  const encoder = await startEncoder(session, buildApiUrl(session.publisher, "/v1/ingest"));
+  const encoder = await startEncoder(session, session.buildIngestUrl());
   await session.waitForFrames(FIRST_TRACKS, 10);
   for (const url of [tcpUrl, udpUrl]) {
     await startEncoder(session, url);
@@ -184,7 +155,7 @@ test("two UDP encoders of another machine do not evict each other", async (conte
   const address = addresses.find(({ family, internal }) => family === "IPv4" && !internal)?.address;
   if (!address) return context.skip("the machine has no IPv4 address besides loopback");
   const session = await EncoderSession.startForTest(context);
-  const command = [...session.publisher.argv, `--ingest=udp://${address}:0`];
+  const command = [...session.publisher.argv, `--ingest=udp://${address}:0?audio=voice`];
   const host = await session.restartPublisher("SIGTERM", command);
   const url = `udp://${host.getLog().match(/can publish address=(\S+)/)[1]}`;
   // ffmpeg batches this audio, and pauses between the batches.
@@ -207,6 +178,9 @@ test("a stalled UDP encoder keeps its connection when its machine starts another
   const address = addresses.find(({ family, internal }) => family === "IPv4" && !internal)?.address;
   if (!address) return context.skip("the machine has no IPv4 address besides loopback");
   const session = await EncoderSession.startForTest(context);
+  for (const track of ["host-00/screen", "host-00/music"]) {
+    await session.cluster.submitChange([{ op: "remove_track", track }]);
+  }
   const command = [...session.publisher.argv, `--ingest=udp://${address}:0`];
   const host = await session.restartPublisher("SIGTERM", command);
   const url = `udp://${host.getLog().match(/can publish address=(\S+)/)[1]}`;
@@ -252,7 +226,7 @@ test("a change of codec returns no track to a replaced encoder", async (context)
     (await session.listConnections()).find(({ transport }) => transport.startsWith(protocol));
   const replaced = await startEncoder(session, proxyUrl);
   await session.waitForFrames(["voice"], 10);
-  await startEncoder(session, buildApiUrl(session.publisher, "/v1/ingest"));
+  await startEncoder(session, session.buildIngestUrl());
   await waitUntil("the encoder is replaced", async () => !(await findConnection("udp")).open);
   await replaced.stop("SIGKILL");
   await startEncoder(session, `-c:a libopus ${proxyUrl}`);

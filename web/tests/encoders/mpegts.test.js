@@ -12,7 +12,7 @@ import {
   probeRecording,
   startRecording,
 } from "./ffmpeg.js";
-import { EncoderSession, TRACK_KINDS, buildApiUrl } from "./session.js";
+import { ALL_TRACKS_QUERY, EncoderSession, TRACK_KINDS, buildApiUrl } from "./session.js";
 
 const ENCODER_OPTIONS = `${buildSourceOptions()} ${H264_OPTIONS} ${LOW_DELAY_OPTIONS} -c:a aac -f mpegts`;
 const FIRST_TRACKS = ["camera", "voice"];
@@ -21,7 +21,7 @@ const TICK_MODULUS = 2 ** 33;
 test("four streams with B-frames stay synchronized through the 33-bit wrap", async (context) => {
   const session = await EncoderSession.startForTest(context);
   await session.startFfmpeg(`${buildSourceOptions(2)} ${H264_OPTIONS} -bf 2 -c:a:0 aac -c:a:1 libopus
-    -output_ts_offset ${TICK_MODULUS / 90_000 - 5} -f mpegts ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+    -output_ts_offset ${TICK_MODULUS / 90_000 - 5} -f mpegts ${session.buildIngestUrl(ALL_TRACKS_QUERY)}`);
   await session.waitForFrames(Object.keys(TRACK_KINDS), 40);
   const localUrl = buildApiUrl(session.publisher, `/v1/output/${session.publisher.name}`);
   const recordings = await Promise.all([session.buildOutputUrl(), localUrl].map(startRecording));
@@ -38,8 +38,7 @@ test("a new encoder replaces the old one on each transport, and the output conti
     "video=screen&audio=music",
   );
   assert.match(udpUrl, /^udp:\/\/127\.0\.0\.1:/);
-  const recording = await startRecording(session.buildOutputUrl("track=screen&track=music"));
-  let encoder;
+  let encoder, recording;
   for (const [index, url] of [udpUrl, udpUrl, tcpUrl, tcpUrl, pipePath].entries()) {
     // An encoder without a token follows only one that has stopped.
     if (url !== pipePath) await encoder?.stop("SIGKILL");
@@ -53,6 +52,8 @@ test("a new encoder replaces the old one on each transport, and the output conti
       if (url === pipePath) assert(closed.some(({ error }) => /newer connection/.test(error)));
     });
     await session.waitForFrames(["screen", "music"], 30);
+    // If the first keyframe is missed, audio starts a second earlier, and is an output's first stream.
+    recording ??= await startRecording(session.buildOutputUrl("track=screen&track=music"));
   }
   checkRecording(recording.stop(), ["h264", "aac"]);
   Object.values(session.frames).forEach(assertIncreasingTimestamps);
@@ -74,7 +75,7 @@ test("the output withholds frames under blank or mute and their dependents, and 
   const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
   // A silent frame of the source would be the same as the output's own silence.
   const options = ENCODER_OPTIONS.replace("*gte(mod(t,1),0.6)", "");
-  await session.startFfmpeg(`${options} ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+  await session.startFfmpeg(`${options} ${session.buildIngestUrl()}`);
   await session.waitForFrames(FIRST_TRACKS, 35);
   const blankId = await session.submitEdit("camera", { type: "blank" });
   const muteId = await session.submitEdit("voice", { type: "mute" });
@@ -84,6 +85,9 @@ test("the output withholds frames under blank or mute and their dependents, and 
   assert.match(streams[1].warning, new RegExp(`withheld while edit_id=${muteId} applies`));
   await session.submitEdit("camera", { type: "clear", edit_id: blankId });
   await session.submitEdit("voice", { type: "clear", edit_id: muteId });
+  await waitUntil("the clears apply", () =>
+    FIRST_TRACKS.every((name) => session.frames[name].at(-1).edits.length === 0),
+  );
   await session.waitForFrames(FIRST_TRACKS, 60);
 
   const { packets } = probeRecording(recording.stop());
@@ -111,7 +115,7 @@ test("the output withholds frames under blank or mute and their dependents, and 
 
 test("a misconfigured encoder is told the setting and does not replace a running one", async (context) => {
   const session = await EncoderSession.startForTest(context);
-  const url = buildApiUrl(session.publisher, "/v1/ingest");
+  const url = session.buildIngestUrl();
   await session.startFfmpeg(`${ENCODER_OPTIONS} ${url}`);
   await session.waitForFrames(FIRST_TRACKS, 1);
   for (const [options, expected] of [
@@ -120,7 +124,10 @@ test("a misconfigured encoder is told the setting and does not replace a running
     [`${ENCODER_OPTIONS} -c:a mp2 ${url}`, /codec="MP2 or MP3".*-c:a aac/],
     [`${ENCODER_OPTIONS} -c:a libopus -ac 6 ${url}`, /codec="multistream Opus"/],
     [`${ENCODER_OPTIONS} -f flv ${url}`, /not MPEG-TS.*-f mpegts/],
-    [`${ENCODER_OPTIONS} ${url}&video=webcam`, /video="webcam".*\["camera", "screen"\]/],
+    [
+      `${ENCODER_OPTIONS} ${session.buildIngestUrl("video=webcam")}`,
+      /video="webcam".*\["camera", "screen"/,
+    ],
   ]) {
     const encoder = await session.startFfmpeg(options);
     await retryAssertion(async () =>

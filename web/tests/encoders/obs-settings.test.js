@@ -21,3 +21,11 @@ test("the documented OBS settings keep to the bitrate when motion follows a stil
   const bitrateBps = lastPackets.reduce((sum, { size }) => sum + size * 8, 0) / 2;
   assert(bitrateBps < 1.25 * BITRATE_BPS, `bitrateBps=${bitrateBps}`);
 });
+
+test("the documented Opus options keep a steady tone to its bitrate", () => {
+  const manual = readFileSync(new URL("../../../docs/encoders.md", import.meta.url), "utf8");
+  const [options] = manual.match(/-c:a libopus .*?-b:a 64k.*?(?= -max_interleave_delta)/);
+  const command = `ffmpeg -v error -f lavfi -i sine=r=48000:d=10 ${options} -map 0 -f data -`;
+  const bitrateBps = (runTool(command).stdout.length * 8) / 10;
+  assert(bitrateBps < 1.02 * 64_000, `bitrateBps=${bitrateBps}`);
+});

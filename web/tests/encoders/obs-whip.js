@@ -40,13 +40,18 @@ export class ObsWhipOutput {
   /** The status of each response to an offer. */
   statuses = [];
   states = [];
+  /** The latest SDP answer. */
+  answer;
   /** Is added to each offered SSRC. A new value also restarts the sequence numbers at random. */
   ssrcIndex = 0;
   #options;
   #isStopped = false;
   #close = () => {};
 
-  /** `dropPacket` gets each datagram to the host. `editOffer` may change the SDP. */
+  /**
+   * `dropPacket` gets each datagram to the host. `editOffer` may change the SDP. `layers` has the
+   * pictures of each simulcast layer, in place of `pictures`.
+   */
   constructor(session, options = {}) {
     this.#options = { host: session.publisher, pictures: encodePictures(), ...options };
     session.addCleanup(() => this.stop());
@@ -83,7 +88,8 @@ export class ObsWhipOutput {
     });
     await once(proxy.bind(0, "127.0.0.1"), "listening");
     connection.setLocalDescription();
-    const answer = await this.#sendOffer(connection.localDescription().sdp);
+    const offer = addLayers(connection.localDescription().sdp, this.#options.layers);
+    const answer = (this.answer = await this.#sendOffer(offer));
     if (isClosed) return;
     if (answer) connection.setRemoteDescription(this.#insertProxy(proxy, answer), "answer");
     else if (isReconnecting) reconnect();
@@ -92,7 +98,7 @@ export class ObsWhipOutput {
 
   async #sendOffer(offer) {
     const { host, editOffer = String } = this.#options;
-    const response = await fetch(`${host.api_url}/v1/whip`, {
+    const response = await fetch(`${host.api_url}/v1/whip?video=camera&audio=voice`, {
       method: "POST",
       headers: { "content-type": "application/sdp", authorization: `Bearer ${host.token}` },
       body: editOffer(offer),
@@ -123,10 +129,13 @@ export class ObsWhipOutput {
     });
     const video = new rtc.Video("1", "SendOnly");
     video.addH264Codec(VIDEO_PAYLOAD_TYPE);
-    const sendVideo = addTrack(connection, video, VIDEO_PAYLOAD_TYPE, 90_000, (config) => {
+    const createPacketizer = (config) => {
       return new rtc.H264RtpPacketizer("StartSequence", config, MAX_FRAGMENT_BYTES);
-    });
-    const { pictures } = this.#options;
+    };
+    const { pictures, layers } = this.#options;
+    const videoSenders = layers
+      ? addLayeredTrack(connection, video, layers.length)
+      : [addTrack(connection, video, VIDEO_PAYLOAD_TYPE, 90_000, createPacketizer)];
     const startedAtMs = performance.now();
     let tick = 0;
     return setInterval(() => {
@@ -134,9 +143,71 @@ export class ObsWhipOutput {
         // An Opus packet of 20 ms whose payload is a counter.
         sendAudio(tick * TICK_MS, Buffer.from([0xfc, tick >> 8, tick]), this.ssrcIndex);
         if (tick % 2 !== 0) continue;
-        sendVideo(tick * TICK_MS, pictures[(tick / 2) % pictures.length], this.ssrcIndex);
+        (layers ?? [pictures]).forEach((layer, index) => {
+          videoSenders[index](tick * TICK_MS, layer[(tick / 2) % layer.length], this.ssrcIndex);
+        });
       }
     }, TICK_MS / 2);
+  }
+}
+
+/** node-datachannel exposes neither the simulcast attributes nor their header extensions. */
+function addLayers(offer, layers) {
+  if (!layers) return offer;
+  const rids = [...layers.keys()];
+  const lines = [
+    "a=mid:1",
+    "a=extmap:1 urn:ietf:params:rtp-hdrext:sdes:mid",
+    "a=extmap:2 urn:ietf:params:rtp-hdrext:sdes:rtp-stream-id",
+    ...rids.map((rid) => `a=rid:${rid} send`),
+    `a=simulcast:send ${rids.join(";")}`,
+  ];
+  return offer.replace("a=mid:1", lines.join("\r\n"));
+}
+
+/** Returns the RTP payloads of an access unit (RFC 6184, sections 5.6 and 5.8). */
+function packetizePicture(picture) {
+  const units = picture.toString("latin1").split("\0\0\x01").slice(1);
+  return units.flatMap((text) => {
+    const unit = Buffer.from(text.replace(/\0+$/, ""), "latin1");
+    if (unit.length <= MAX_FRAGMENT_BYTES) return [unit];
+    const fragments = [];
+    for (let start = 1; start < unit.length; start += MAX_FRAGMENT_BYTES) {
+      const end = start + MAX_FRAGMENT_BYTES;
+      const flags = (start === 1 ? 0x80 : 0) | (end >= unit.length ? 0x40 : 0);
+      const header = Buffer.from([(unit[0] & 0xe0) | 28, flags | (unit[0] & 31)]);
+      fragments.push(Buffer.concat([header, unit.subarray(start, end)]));
+    }
+    return fragments;
+  });
+}
+
+/** Returns the function that sends a frame, for each layer. The offer has none of their SSRCs. */
+function addLayeredTrack(connection, description, layerCount) {
+  const ssrc = randomInt(1, 2 ** 31);
+  description.addSSRC(ssrc, "obs", "stream", "stream-video");
+  const track = connection.addTrack(description);
+  return Array.from({ length: layerCount }, (_, rid) => {
+    const extensions = Buffer.from(`\xbe\xde\0\x01\x101\x20${rid}`, "latin1");
+    let sequence = 0;
+    return (timeMs, picture) => {
+      packetizePicture(picture).forEach((payload, index, { length }) => {
+        const header = Buffer.alloc(12, 0x90);
+        header.writeUInt8(VIDEO_PAYLOAD_TYPE | (index === length - 1 ? 0x80 : 0), 1);
+        header.writeUInt16BE(sequence++ % 2 ** 16, 2);
+        header.writeUInt32BE(timeMs * 90, 4);
+        header.writeUInt32BE(ssrc + 1 + rid, 8);
+        sendMessage(track, Buffer.concat([header, extensions, payload]));
+      });
+    };
+  });
+}
+
+function sendMessage(track, message) {
+  try {
+    if (track.isOpen()) track.sendMessageBinary(message);
+  } catch {
+    // The connection has closed on the library's thread.
   }
 }
 
@@ -159,10 +230,6 @@ function addTrack(connection, description, payloadType, clockRate, createPacketi
   return (timeMs, payload, ssrcIndex) => {
     if (ssrcIndex !== currentIndex) startStream(ssrcIndex);
     config.timestamp = (timeMs * clockRate) / 1000;
-    try {
-      if (track.isOpen()) track.sendMessageBinary(payload);
-    } catch {
-      // The connection has closed on the library's thread.
-    }
+    sendMessage(track, payload);
   };
 }

@@ -14,6 +14,10 @@ import { FILTER_THREAD_OPTIONS } from "./ffmpeg.js";
 export const TRACK_KINDS = { camera: "video", screen: "video", voice: "audio", music: "audio" };
 export const BITRATES_BPS = { video: 1_500_000, audio: 160_000 };
 
+/** The queries of an encoder that sends one stream of each kind, and of one that sends two. */
+export const FIRST_TRACKS_QUERY = "video=camera&audio=voice";
+export const ALL_TRACKS_QUERY = "video=camera&video=screen&audio=voice&audio=music";
+
 export function buildApiUrl(host, resource) {
   const url = new URL(resource, host.api_url);
   url.searchParams.append("token", host.token);
@@ -100,7 +104,7 @@ export class EncoderSession {
   }
 
   /** Restarts the publisher with `--ingest`. Returns its UDP URL, TCP URL and standard input path. */
-  async enableIngestListeners(query = "") {
+  async enableIngestListeners(query = FIRST_TRACKS_QUERY) {
     const directory = await mkdtemp(path.join(tmpdir(), "trackmesh-pipe-"));
     this.addCleanup(() => rm(directory, { recursive: true }));
     const pipePath = path.join(directory, "pipe");
@@ -131,6 +135,10 @@ export class EncoderSession {
   async submitEdit(trackName, operation) {
     const track = `${this.publisher.name}/${trackName}`;
     return (await this.cluster.callSessionApi("edits", { track, operation })).id;
+  }
+
+  buildIngestUrl(query = FIRST_TRACKS_QUERY) {
+    return buildApiUrl(this.publisher, `/v1/ingest?${query}`);
   }
 
   buildOutputUrl(query = "") {

@@ -60,8 +60,9 @@ function isFromEncoder({ payload }) {
 /**
  * Decodes `frames` as a player does, which waits for a keyframe after a gap, and checks that
  * exactly the edited ones are black. Returns them in presentation order with their pictures.
+ * With `mayBeLate`, the stage's pictures that directly follow an edit may keep it, as late input does.
  */
-function checkFrames(frames) {
+function checkFrames(frames, { mayBeLate = false } = {}) {
   let [isDecodable, isTainted] = [false, false];
   const decodable = frames.filter((frame) => {
     isTainted = frame.edits.length > 0 || (isTainted && !(frame.keyframe && isFromEncoder(frame)));
@@ -74,7 +75,9 @@ function checkFrames(frames) {
   decodable.sort((first, second) => first.timestamp_us - second.timestamp_us);
   return decodable.map((frame, position) => {
     const picture = pictures[position];
-    assert.equal(picture.isBlack, frame.edits.length > 0, `index=${picture.index}`);
+    const mayKeepEdit = mayBeLate && !isFromEncoder(frame) && pictures[position - 1]?.isBlack;
+    const isExpectedBlack = frame.edits.length > 0 || Boolean(mayKeepEdit && picture.isBlack);
+    assert.equal(picture.isBlack, isExpectedBlack, `index=${picture.index}`);
     return { ...frame, ...picture };
   });
 }
@@ -204,7 +207,7 @@ test("a mask hides Chromium's camera, whose own frames resume after the clear", 
   await waitForMatches(session, 20, isEdited);
   await clearEdit(session, editId);
   await waitForMatches(session, 10, isFromEncoder);
-  checkFrames(session.frames.camera);
+  checkFrames(session.frames.camera, { mayBeLate: true });
 });
 
 test("a subscriber whose source does not fit gets a masked rendition from the stage", async (context) => {

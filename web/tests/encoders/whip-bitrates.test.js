@@ -12,7 +12,7 @@ const POLL_INTERVAL_MS = 100;
 /** Publishes `camera` and `screen` from Chromium. Returns the page once `camera` is delivered. */
 async function startWhipPublisher(session) {
   const { page } = await openWhipPage(session);
-  const url = buildApiUrl(session.publisher, "/v1/whip");
+  const url = buildApiUrl(session.publisher, "/v1/whip?video=camera&video=screen");
   await page.evaluate(publishVideoTracks, { url, rotations: [0, 0] });
   await session.waitForFrames(["camera"], 1);
   return page;

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { recordStolenIntervals } from "../support/stolen-time.js";
 import { waitUntil } from "../support/wait.js";
 import { assertIncreasingTimestamps } from "./ffmpeg.js";
 import {
@@ -12,6 +13,12 @@ import {
 import { EncoderSession } from "./session.js";
 
 const TRACKS = ["camera", "voice"];
+/** A pause of 40 ms loses a packet, and the kernel rounds it down to a multiple of 10 ms. */
+const MIN_STALL_MS = 30;
+/** From the drop of a packet until a client has seen its loss. */
+const LOSS_DELAY_MS = 400;
+/** How long after a stall its losses can show. Video is withheld until the next keyframe. */
+const STALL_EFFECT_MS = { audio: LOSS_DELAY_MS, video: LOSS_DELAY_MS + 1000 };
 
 function parseRtpHeader(datagram) {
   const payloadType = datagram[0] >> 6 === 2 ? datagram[1] & 127 : undefined;
@@ -46,24 +53,69 @@ function assertIntactPictures(frames, pictures) {
 
 test("OBS resends lost packets, also early in a keyframe of over 100 packets", async (context) => {
   const session = await EncoderSession.startForTest(context);
-  const pictures = encodePictures("nullsrc=size=480x270,noise=alls=100,format=yuv420p", "-qp 10");
+  // Large delta frames would queue in this test's proxy, ahead of the resent packet.
+  const stillNoise = "nullsrc=size=480x270,noise=alls=100,format=yuv420p";
+  const pictures = encodePictures(stillNoise, "-qp 30 -i_qfactor 0.1");
   assert(pictures[0].length > 130_000, `keyframe_bytes=${pictures[0].length}`);
   const dropVideo = createKeyframeDropper(8, 1);
   const audioSequences = new Set();
+  const dropAudio = ({ sequence }) =>
+    !audioSequences.has(sequence) && audioSequences.add(sequence).size % 50 === 0;
+  const dropTimesMs = { audio: [], video: [] };
   const dropPacket = (datagram) => {
-    const { payloadType, sequence } = parseRtpHeader(datagram);
-    if (payloadType !== AUDIO_PAYLOAD_TYPE) return dropVideo(datagram);
-    return !audioSequences.has(sequence) && audioSequences.add(sequence).size % 50 === 0;
+    const header = parseRtpHeader(datagram);
+    const kind = header.payloadType === AUDIO_PAYLOAD_TYPE ? "audio" : "video";
+    const isDropped = kind === "audio" ? dropAudio(header) : dropVideo(datagram);
+    if (isDropped) dropTimesMs[kind].push(performance.now());
+    return isDropped;
   };
+  // No host can meet the deadline of a repair while the hypervisor withholds its core.
+  const stalls = recordStolenIntervals(context, MIN_STALL_MS);
+  const followsStall = (kind, firstMs, lastMs = firstMs) =>
+    stalls.some(
+      ({ startMs, endMs }) => startMs < lastMs && endMs + STALL_EFFECT_MS[kind] > firstMs,
+    );
+  const videoSamples = [];
+  const readCounter = ({ payload }) => Buffer.from(payload).readUInt16BE(1);
+  /** Each returns whether its stream lost nothing from `firstMs` to `lastMs`. */
+  const isComplete = {
+    video(firstMs, lastMs) {
+      const first = videoSamples.findLast(({ timeMs }) => timeMs < firstMs);
+      const last = videoSamples.find(({ timeMs }) => timeMs > lastMs);
+      const hasPassedFrames = last?.passed_frames > first?.passed_frames;
+      return hasPassedFrames && last.withheld_frames === first.withheld_frames;
+    },
+    audio(firstMs, lastMs) {
+      const frames = session.frames.voice;
+      const first = frames.findLastIndex(({ receivedAtMs }) => receivedAtMs < firstMs);
+      const last = frames.findIndex(({ receivedAtMs }) => receivedAtMs > lastMs);
+      if (first < 0 || last < 0) return false;
+      return readCounter(frames[last]) - readCounter(frames[first]) === last - first;
+    },
+  };
+  const countRepairs = (kind) =>
+    dropTimesMs[kind].filter((timeMs) => isComplete[kind](timeMs, timeMs + LOSS_DELAY_MS)).length;
+
   new ObsWhipOutput(session, { pictures, dropPacket });
-  await waitUntil("3 keyframe intervals are complete", async () => {
-    return (await session.listConnections())[0]?.streams[1]?.passed_frames > 100;
+  await waitUntil("3 dropped packets of each kind were repaired", async () => {
+    const status = (await session.listConnections())[0]?.streams[1];
+    if (status?.passed_frames > 0) videoSamples.push({ ...status, timeMs: performance.now() });
+    return countRepairs("audio") >= 3 && countRepairs("video") >= 3 && status.passed_frames > 100;
   });
   const [{ streams }] = await session.listConnections();
-  for (const { warning } of streams) assert.doesNotMatch(warning ?? "", /missing or damaged/);
+  for (const { warning } of stalls.length === 0 ? streams : []) {
+    assert.doesNotMatch(warning ?? "", /missing or damaged/);
+  }
   assertIntactPictures(session.frames.camera, pictures);
-  const counters = session.frames.voice.map(({ payload }) => Buffer.from(payload).readUInt16BE(1));
-  assert.equal(counters.at(-1) - counters[0] + 1, counters.length);
+  videoSamples.slice(1).forEach(({ withheld_frames, timeMs, warning }, index) => {
+    if (followsStall("video", videoSamples[index].timeMs, timeMs)) return;
+    assert.equal(withheld_frames, videoSamples[index].withheld_frames, warning);
+  });
+  session.frames.voice.slice(1).forEach((frame, index) => {
+    const previous = session.frames.voice[index];
+    if (followsStall("audio", previous.receivedAtMs, frame.receivedAtMs)) return;
+    assert.equal(readCounter(frame), readCounter(previous) + 1, streams[0].warning);
+  });
 });
 
 test("a slice that is never resent sets gap and a warning, and damages no picture", async (context) => {

@@ -1,4 +1,5 @@
 import { createPage, launchBrowser } from "../support/browser.js";
+import { FIRST_TRACKS_QUERY } from "./session.js";
 
 /** Runs in the page. Returns the reply to the offer, and logs encoded video in `encodedFrames`. */
 async function publishFakeDevices({ url, token, videoCodec }) {
@@ -79,6 +80,10 @@ export async function openWhipPage(session) {
   const { api_url: apiUrl, token } = session.publisher;
   await page.goto(`${apiUrl}/healthz`);
   const sendOffer = (videoCodec = "video/H264") =>
-    page.evaluate(publishFakeDevices, { url: `${apiUrl}/v1/whip`, token, videoCodec });
+    page.evaluate(publishFakeDevices, {
+      url: `${apiUrl}/v1/whip?${FIRST_TRACKS_QUERY}`,
+      token,
+      videoCodec,
+    });
   return { page, sendOffer };
 }

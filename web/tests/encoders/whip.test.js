@@ -12,7 +12,7 @@ import {
   runTool,
   startRecording,
 } from "./ffmpeg.js";
-import { BITRATES_BPS, EncoderSession, buildApiUrl } from "./session.js";
+import { BITRATES_BPS, EncoderSession, FIRST_TRACKS_QUERY, buildApiUrl } from "./session.js";
 import { openWhipPage, publishVideoTracks } from "./whip-page.js";
 
 const INSTALLED_FFMPEG = `${import.meta.dirname}/../../../target/whip-ffmpeg/bin/ffmpeg`;
@@ -82,7 +82,7 @@ test(
     const recording = await startRecording(session.buildOutputUrl("track=camera&track=voice"));
     for (const [index, profile] of ["baseline", "high"].entries()) {
       const options = `${buildSourceOptions()} ${H264_OPTIONS} -tune zerolatency -profile:v ${profile}
-      -c:a libopus -ac 2 -f whip -authorization ${token} ${apiUrl}/v1/whip`;
+      -c:a libopus -ac 2 -f whip -authorization ${token} ${apiUrl}/v1/whip?${FIRST_TRACKS_QUERY}`;
       await session.startFfmpeg(options, WHIP_FFMPEG);
       await waitUntil(`only connection ${index} is open`, async () => {
         return (await session.listConnections()).findIndex(({ open }) => open) === index;
@@ -104,14 +104,14 @@ test("ffmpeg's fifo muxer resumes over HTTP after the host crashes", async (cont
   const session = await EncoderSession.startForTest(context);
   await session.startFfmpeg(`${ENCODER_OPTIONS} -f fifo -fifo_format mpegts -attempt_recovery 1
     -recover_any_error 1 -recovery_wait_time 1 -drop_pkts_on_overflow 1 -restart_with_keyframe 1
-    -format_opts pes_payload_size=0:flush_packets=1 ${buildApiUrl(session.publisher, "/v1/ingest")}`);
+    -format_opts pes_payload_size=0:flush_packets=1 ${session.buildIngestUrl()}`);
   await checkRecovery(session);
 });
 
 test("ffmpeg in a loop resumes over WHIP after the host crashes", { skip }, async (context) => {
   const session = await EncoderSession.startForTest(context);
   const { api_url: apiUrl, token } = session.publisher;
-  const command = `${WHIP_FFMPEG} -nostdin ${ENCODER_OPTIONS} -f whip -authorization ${token} ${apiUrl}/v1/whip`;
+  const command = `${WHIP_FFMPEG} -nostdin ${ENCODER_OPTIONS} -f whip -authorization ${token} ${apiUrl}/v1/whip?${FIRST_TRACKS_QUERY}`;
   const script = 'until "$@"; do sleep 1; done';
   await session.startProcess("sh", ["-c", script, "sh", ...command.split(/\s+/)]);
   await checkRecovery(session);
@@ -122,7 +122,7 @@ for (const options of ["tune=zerolatency", "speed-preset=veryfast bframes=2 rc-l
     const session = await EncoderSession.startForTest(context);
     const recording = await startRecording(session.buildOutputUrl("track=camera"));
     const script = `${import.meta.dirname}/gstreamer-whip.py`;
-    const url = buildApiUrl(session.publisher, "/v1/whip");
+    const url = buildApiUrl(session.publisher, `/v1/whip?${FIRST_TRACKS_QUERY}`);
     await session.startProcess(GSTREAMER_PYTHON, [script, url, options]);
     await session.waitForFrames(["camera", "voice"], 75);
     const command = "ffmpeg -loglevel error -i - -enc_time_base -1 -f null -";
@@ -154,7 +154,7 @@ test("invalid WHIP requests are refused", async (context) => {
 test("a VideoFrame of Chromium with a rotation is delivered upright", async (context) => {
   const session = await EncoderSession.startForTest(context);
   const { page } = await openWhipPage(session);
-  const url = buildApiUrl(session.publisher, "/v1/whip");
+  const url = buildApiUrl(session.publisher, "/v1/whip?video=camera&video=screen");
   await page.evaluate(publishVideoTracks, { url, rotations: [90, 270] });
   await session.waitForFrames(["camera", "screen"], 5);
   for (const [name, noisyIndex] of [

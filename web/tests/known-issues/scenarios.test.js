@@ -1,4 +1,4 @@
-// Simulated sessions that show the README's known issues. Each is expected to fail.
+// Simulated sessions that show the README's known issues. All but shared-uplink are expected to fail.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readdirSync } from "node:fs";
@@ -10,17 +10,13 @@ import { promisify } from "node:util";
 import { TRACKMESH_BINARY } from "../support/cluster.js";
 
 const DIRECTORY = path.join(import.meta.dirname, "scenarios");
-const BUILT_IN_SCENARIOS = [
-  "real-show",
-  "real-show-wifi",
-  "gallery",
-  "shared-uplink",
-  "uneven-uplinks",
-];
+const BUILT_IN_SCENARIOS = ["real-show-wifi", "gallery", "shared-uplink"];
 
 /** A file is named `CAUSE-SEED.toml`. */
 const RUNS = [
   ...BUILT_IN_SCENARIOS.map((name) => [name, "1"]),
+  ["real-show-small", "10"],
+  ["peering-failure", "1"],
   ["version-skew", "8101"],
   ...readdirSync(DIRECTORY).map((name) => [
     path.join(DIRECTORY, name),
@@ -36,15 +32,9 @@ describe("known issues in the simulator", { concurrency: availableParallelism() 
       const { stdout } = await promisify(execFile)(TRACKMESH_BINARY, options).catch(
         (error) => error,
       );
-      const { violations, gates } = JSON.parse(stdout);
-      if (scenario === "shared-uplink") {
-        // It still sheds video, which counts as a freeze, but its own gates must hold.
-        assert.deepEqual(
-          gates.map((gate) => gate.met),
-          [true, true, true, true],
-        );
-      }
-      await context.test("keeps its promises and gates", { todo: "known issue" }, () => {
+      const { violations } = JSON.parse(stdout);
+      const todo = scenario === "shared-uplink" ? false : "known issue";
+      await context.test("keeps its promises and gates", { todo }, () => {
         assert.equal(violations[0], undefined);
       });
     });

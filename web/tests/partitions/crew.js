@@ -62,7 +62,8 @@ export class Crew {
   createChange(operations = []) {
     const key = this.createKey();
     const layout = { slots: [{ name: "marker", label: key }] };
-    const body = { operations: [...operations, { op: "set_layout", host: "marker", layout }] };
+    const setMarker = { op: "set_layout", host: "marker", layout };
+    const body = { operations: [...operations, setMarker], end_edits: true };
     const change = { key, route: "/changes", body, start: getTime(), results: [] };
     record.changes.push(change);
     return change;

@@ -128,7 +128,7 @@ export class HostProcess extends NodeProcess {
   #publishFrames({ name, kind, bitrateBps }) {
     const size = Math.floor((bitrateBps * FRAME_INTERVAL_MS * 0.95) / 8000);
     const track = `${this.machine.name}/${name}`;
-    this.#keepConnected(`/v1/publish/${name}`, (socket) => {
+    this.#keepConnected(`/v1/publish/${name}?format=opaque`, (socket) => {
       const timer = setInterval(() => {
         if (socket.readyState !== WebSocket.OPEN) return;
         const sendTime = Math.floor(getTime());

@@ -115,16 +115,28 @@ export class Show {
   async startHost(host, machine = host.process.machine) {
     const directory = `${host.name}-${host.processes.length}`;
     await mkdir(directory);
-    if (host.keyFile) {
+    if (host.directory) {
       // A process that is killed early has not created its key.
-      await cp(host.keyFile, `${directory}/key`).catch((error) => {
+      await cp(`${host.directory}/key`, `${directory}/key`).catch((error) => {
         if (error.code !== "ENOENT") throw error;
       });
     }
-    host.keyFile = `${directory}/key`;
+    host.directory = directory;
+    await this.#spawnHost(host, machine);
+  }
+
+  /** Kills the process of `host` and starts another in its directory, which needs no confirmation. */
+  async restartHost(host) {
+    await host.process.kill();
+    this.#recovered.add(host.process);
+    await this.#spawnHost(host, host.process.machine);
+  }
+
+  async #spawnHost(host, machine) {
+    const { directory } = host;
     await writeFile(`${directory}/token`, HOST_TOKEN, { mode: 0o600 });
     const commandArguments = [
-      ...["host", "--invitation-file", `${host.name}.invitation`, "--key-file", host.keyFile],
+      ...["host", "--invitation-file", `${host.name}.invitation`, "--key-file", `${directory}/key`],
       ...["--listen", `${machine.address}:7600`, "--api-listen", `${machine.address}:7500`],
       ...["--api-token-file", `${directory}/token`, "--uplink-limit", `${host.uplinkBps}bps`],
       ...(host.isRelay ? ["--advertise", `${machine.address}:7600`] : []),
@@ -283,8 +295,9 @@ export class Show {
     for (const node of ended) this.#recovered.add(node);
     if (wasRemoved || ended.some(({ entry }) => entry.exitStatus === "SIGKILL")) {
       await this.crew.writeRoute(`${SESSION_PATH}/stop-confirmations`, { host: host.name });
+      // The confirmation takes effect within this time; see docs/api.md.
+      await sleep(1000);
     }
-    if (wasRemoved) host.removalConfirmationTime = getTime();
   }
 
   waitForVersion(name, limitMs, hosts, version) {

@@ -18,8 +18,6 @@ import { getMachines, getTrackNames } from "./show.js";
 export const REPAIR_LIMIT_MS = 2000;
 /** Longer than the limit, so that a freeze for the whole fault exceeds it. */
 const FAULT_DURATION_MS = 2800;
-/** The time in which `edit confirm-stopped` takes effect; see docs/api.md. */
-const STOP_CONFIRMATION_LIMIT_MS = 12_000;
 const SCHEDULED_EDIT_COUNT = Number(process.env.PARTITIONS_SCHEDULED_EDITS ?? 2000);
 
 /** Submits an edit that hides a track of `host`, and returns it without waiting. */
@@ -169,19 +167,8 @@ async function removePartitionedPublisher(show, random) {
 
 const isInForce = (edit) => ["accepted", "indeterminate"].includes(getVerdict(edit));
 
-/** A removed host may be unable to report its exit. Its edits are then `indeterminate` for 12 s. */
-async function findPairWithoutRecentRemoval(show, random) {
-  for (;;) {
-    const pair = await findPublisherAndChild(show, random);
-    const confirmationTime = pair[0].removalConfirmationTime ?? -Infinity;
-    const remainingMs = confirmationTime + STOP_CONFIRMATION_LIMIT_MS - getTime();
-    if (remainingMs <= 0) return pair;
-    await sleep(remainingMs);
-  }
-}
-
 async function removeWithoutControlLinks(show, random) {
-  const [publisher, child] = await findPairWithoutRecentRemoval(show, random);
+  const [publisher, child] = await findPublisherAndChild(show, random);
   const candidates = show.getOtherHosts(publisher, child).filter(({ isRelay }) => !isRelay);
   const subscriber = random.drawItem(candidates);
   const [track] = getTrackNames(publisher);
@@ -298,9 +285,9 @@ async function restartWithPendingEdit(show) {
     host.process.pause();
     submitHidingEdit(show, host, "blank", { offset_us: 300_000 });
     await sleep(200);
-    await host.process.kill();
-    await show.startHost(host);
+    await show.restartHost(host);
     await sleep(FAULT_DURATION_MS);
+    await requireAcceptance("a blank after a restart", submitHidingEdit(show, host));
   });
 }
 
@@ -347,6 +334,11 @@ async function discardChanges(show, random, saveState, revertState) {
 
 async function waitForEpoch(show, rollback) {
   const { lastVersion } = rollback;
+  const isSuspended = async () =>
+    (await show.crew.readRoute("/v1/restore")).body.restore_unconfirmed;
+  await waitUntil("credentials are suspended", undefined, isSuspended);
+  await show.requireDelivery(show.hosts, () => sleep(2000));
+  await show.crew.writeRoute("/v1/restore/confirm", {});
   await show.waitForVersion("hosts enter a new epoch", undefined, show.hosts, lastVersion + 1);
   rollback.end = getTime();
   await show.waitForDelivery("media resumes in a new epoch", undefined, show.hosts);

@@ -77,6 +77,7 @@ export class CrewClient {
     const request = {
       operations: [...operations, { op: "update_track", track: MARKER_TRACK, bitrate_bps: marker }],
       expected_version: expectedVersion,
+      end_edits: true,
     };
     const response = await this.#submitWrite(
       "changes",

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { cp, rename, rm, writeFile } from "node:fs/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { listVerdicts } from "./checks/edits.js";
+import { listUndecodableGaps } from "./checks/recovery.js";
 import { getTimeMs } from "./clock.js";
 import { MARKER_TRACK } from "./crew-client.js";
 import { pollUntil, sendRequest } from "./http.js";
@@ -366,6 +368,17 @@ export const REPEATABLE_STEPS = [
   eraseDisk,
   restartAllNodes,
   pauseRelayAndBackup,
+];
+
+/** Whether a fault has these effects depends on timing, so its step is repeated until it has. */
+export const REQUIRED_EFFECTS = [
+  [pauseRelay, (record) => !listUndecodableGaps(record).next().done],
+  [eraseDisk, ({ faults }) => faults.some(({ missingEntryCount }) => missingEntryCount > 0)],
+  [
+    killPublisher,
+    (record) =>
+      listVerdicts(record).some(({ verdict, reason }) => (reason ?? verdict) === "indeterminate"),
+  ],
 ];
 
 export const FINAL_STEPS = [sendRefusedRequests, removeRelay, readmitHost, saturateUplink];

@@ -94,7 +94,9 @@ export class HostClient {
   async #publishTrack(track) {
     let socket;
     this.#run.repeatTask(20, () => {
-      const connection = this.#openSocket(`/v1/publish/${track.name.split("/")[1]}?feedback=true`);
+      const connection = this.#openSocket(
+        `/v1/publish/${track.name.split("/")[1]}?feedback=true&format=opaque`,
+      );
       socket = connection.socket.on("message", (message) => {
         const reply = { ...JSON.parse(message), track: track.name, timeMs: getTimeMs() };
         if (reply.type === "error") this.#run.record.publishErrors.push(reply);

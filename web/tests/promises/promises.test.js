@@ -1,7 +1,10 @@
 // Records real clients while nodes fail under load, and checks the record against each promise.
-// docs/guarantees.md lists the environment variables.
+// docs/testing.md lists the environment variables.
 import assert from "node:assert/strict";
+import { mkdtempSync, rmSync } from "node:fs";
 import { readFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import path from "node:path";
 import { test } from "node:test";
 import { deserialize } from "node:v8";
 
@@ -15,6 +18,16 @@ import * as traffic from "./checks/traffic.js";
 import { MUTATIONS } from "./mutations.js";
 import { recordRun } from "./run.js";
 
+/** Returns a directory that remains only if a test fails. */
+function createOutputDirectory() {
+  const directory = mkdtempSync(path.join(tmpdir(), "promises-"));
+  process.on("exit", (exitCode) => {
+    if (exitCode === 0) rmSync(directory, { recursive: true });
+    else console.error(`Logs: ${directory}`);
+  });
+  return directory;
+}
+
 const { env } = process;
 const record = env.PROMISES_RECORD_FILE
   ? deserialize(await readFile(env.PROMISES_RECORD_FILE))
@@ -24,7 +37,7 @@ const record = env.PROMISES_RECORD_FILE
       directorCount: Number(env.PROMISES_DIRECTORS ?? 3),
       roundCount: Number(env.PROMISES_ROUNDS ?? 1),
       isExtended: env.PROMISES_EXTENDED === "1",
-      outputDirectory: env.PROMISES_OUTPUT_DIRECTORY,
+      outputDirectory: env.PROMISES_OUTPUT_DIRECTORY ?? createOutputDirectory(),
     });
 
 const MAX_STALLED_SHARE = 0.1;

@@ -12,11 +12,19 @@ import { DEADLINE_MS } from "./checks/common.js";
 import { getTimeMs, recordStalls } from "./clock.js";
 import { CrewClient, MARKER_TRACK } from "./crew-client.js";
 import { EXTENDED_STEPS } from "./extended-faults.js";
-import { FINAL_STEPS, INITIAL_STEPS, REPEATABLE_STEPS, STEP_CONDITIONS } from "./faults.js";
+import {
+  FINAL_STEPS,
+  INITIAL_STEPS,
+  REPEATABLE_STEPS,
+  REQUIRED_EFFECTS,
+  STEP_CONDITIONS,
+} from "./faults.js";
 import { HostClient, PAYLOAD_MARKER } from "./host-client.js";
 import { pollUntil, sendRequest } from "./http.js";
 import { NodeProcess } from "./node-process.js";
 
+/** Limits the repetitions of a step in `REQUIRED_EFFECTS`. */
+const MAX_REPETITION_COUNT = 4;
 const STEP_INTERVAL_MS = 2500;
 /** The uplink limit is this much per peer: less than one copy of a large camera for each. */
 const UPLINK_BPS_PER_PEER = 900_000;
@@ -172,19 +180,27 @@ class Run {
     const rounds = Array.from({ length: roundCount }, () => this.shuffleItems(steps));
     await this.routeHostsThroughProxy();
     await this.startShow();
-    for (const runStep of [...INITIAL_STEPS, ...rounds.flat(), ...FINAL_STEPS]) {
-      const startMs = getTimeMs();
-      const plan = await this.crew.getResource("plan");
-      const conditions = STEP_CONDITIONS[runStep.name] ?? {};
-      this.setConditions(conditions);
-      await runStep(this);
-      await sleep(STEP_INTERVAL_MS - DEADLINE_MS);
-      this.setConditions({});
-      const [counters] = await Promise.all([this.readCounters(), sleep(DEADLINE_MS)]);
-      for (const node of [...this.directors, ...this.hosts]) node.assertNoUnexpectedExit();
-      const step = { name: runStep.name, plan, conditions, counters };
-      this.record.steps.push({ ...step, startMs, endMs: getTimeMs() });
+    for (const runStep of [...INITIAL_STEPS, ...rounds.flat()]) await this.playStep(runStep);
+    for (const [runStep, hasHadEffect] of REQUIRED_EFFECTS) {
+      for (let count = 0; count < MAX_REPETITION_COUNT && !hasHadEffect(this.record); count += 1) {
+        await this.playStep(runStep);
+      }
     }
+    for (const runStep of FINAL_STEPS) await this.playStep(runStep);
+  }
+
+  async playStep(runStep) {
+    const startMs = getTimeMs();
+    const plan = await this.crew.getResource("plan");
+    const conditions = STEP_CONDITIONS[runStep.name] ?? {};
+    this.setConditions(conditions);
+    await runStep(this);
+    await sleep(STEP_INTERVAL_MS - DEADLINE_MS);
+    this.setConditions({});
+    const [counters] = await Promise.all([this.readCounters(), sleep(DEADLINE_MS)]);
+    for (const node of [...this.directors, ...this.hosts]) node.assertNoUnexpectedExit();
+    const step = { name: runStep.name, plan, conditions, counters };
+    this.record.steps.push({ ...step, startMs, endMs: getTimeMs() });
   }
 
   async stopClients() {

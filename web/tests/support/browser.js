@@ -3,6 +3,14 @@ import path from "node:path";
 
 import { chromium } from "playwright-core";
 
+export const BROWSER_ARGUMENTS = [
+  "--disable-audio-output",
+  "--disable-gpu",
+  "--disable-quic",
+  // As in an OBS Browser Source.
+  "--autoplay-policy=no-user-gesture-required",
+];
+
 /** Starts the headless browser that `CHROMIUM` names, by default `chromium` on `PATH`. */
 export function launchBrowser(extraArguments = []) {
   return chromium.launch({
@@ -10,14 +18,7 @@ export function launchBrowser(extraArguments = []) {
       process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim(),
     // Audio goes to a null device. Muting would also hide it from Chromium's own level detection.
     ignoreDefaultArgs: ["--mute-audio"],
-    args: [
-      "--disable-audio-output",
-      "--disable-gpu",
-      "--disable-quic",
-      // As in an OBS Browser Source.
-      "--autoplay-policy=no-user-gesture-required",
-      ...extraArguments,
-    ],
+    args: [...BROWSER_ARGUMENTS, ...extraArguments],
   });
 }
 

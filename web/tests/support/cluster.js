@@ -75,6 +75,6 @@ export class Cluster {
   }
 
   submitChange(operations) {
-    return this.callSessionApi("changes", { operations });
+    return this.callSessionApi("changes", { operations, end_edits: true });
   }
 }

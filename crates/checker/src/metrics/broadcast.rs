@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::compute_ratio;
-use crate::event::{Event, HostIndex};
+use crate::event::{Event, FaultScope, HostIndex};
 use crate::interval::{Interval, SECOND_US};
 use crate::report::Metrics;
 use crate::run::Run;
@@ -25,15 +25,19 @@ pub fn measure_broadcasts(run: &Run, metrics: &mut Metrics) {
             samples_by_host.entry(host).or_default().push(sample);
         }
     }
-    let find_min_share = |skipped_us: i64| {
-        let shares = samples_by_host.values().flat_map(|samples| {
-            let period = Interval::new(samples[0].interval.start_us + skipped_us, i64::MAX);
-            list_window_shares(samples, period.intersect(run.measurement))
+    let find_min_share = |start_skip_us: i64, skips_dips: bool| {
+        let shares = samples_by_host.iter().flat_map(|(&host, samples)| {
+            let dips = run.find_faults(FaultScope::UplinkDip(host)).filter(|_| skips_dips);
+            let skipped = dips.map(|dip| Interval::new(dip.start_us, dip.start_us + WINDOW_US));
+            let period = Interval::new(samples[0].interval.start_us + start_skip_us, i64::MAX);
+            let periods = period.intersect(run.measurement).subtract(&Vec::from_iter(skipped));
+            periods.into_iter().flat_map(|period| list_window_shares(samples, period))
         });
         shares.reduce(f64::min)
     };
-    metrics.broadcast_rate_share = find_min_share(0);
-    metrics.steady_broadcast_rate_share = find_min_share(WINDOW_US);
+    metrics.broadcast_rate_share = find_min_share(0, false);
+    metrics.broadcast_rate_share_without_dips = find_min_share(0, true);
+    metrics.steady_broadcast_rate_share = find_min_share(WINDOW_US, true);
 }
 
 /// Returns the share of the reference flow's bytes in each window that lies within `period`.

@@ -9,7 +9,6 @@ use crate::expectation::Expectation;
 use crate::interval::{Interval, to_milliseconds, to_seconds};
 use crate::report::Metrics;
 use crate::run::Run;
-use crate::shedding::compute_demand_bps;
 
 /// Demand of at least this share of its maximum counts as peak demand.
 const PEAK_DEMAND_SHARE: f64 = 0.95;
@@ -18,12 +17,18 @@ const PEAK_DEMAND_SHARE: f64 = 0.95;
 fn compute_demand_steps(analysis: &Analysis) -> Vec<(Interval, f64)> {
     let mut deltas = BTreeMap::<i64, i64>::new();
     for expectation in analysis.outcomes.iter().map(|outcome| &outcome.expectation) {
-        let track = analysis.run.get_track_declaration(expectation.subscription.track);
+        let subscription = expectation.subscription;
+        let resize_times =
+            analysis.slots.list_changes(subscription).iter().map(|it| it.0.submitted_us);
         for lifetime in &expectation.lifetimes {
             let requested = lifetime.requested_interval().intersect(analysis.run.measurement);
-            if !requested.is_empty() {
-                *deltas.entry(requested.start_us).or_default() += compute_demand_bps(track);
-                *deltas.entry(requested.end_us).or_default() -= compute_demand_bps(track);
+            let mut end_us = requested.end_us;
+            let start_times = std::iter::once(requested.start_us).chain(resize_times.clone());
+            for start_us in start_times.rev().filter(|time_us| requested.contains(*time_us)) {
+                let demand_bps =
+                    analysis.slots.compute_demand_bps(analysis.run, subscription, start_us);
+                *deltas.entry(start_us).or_default() += demand_bps;
+                *deltas.entry(std::mem::replace(&mut end_us, start_us)).or_default() -= demand_bps;
             }
         }
     }
@@ -54,10 +59,14 @@ pub fn measure_demand(analysis: &Analysis, metrics: &mut Metrics) {
     metrics.on_time_payload_uplink_share = compute_ratio(on_time_bits, uplink_bps * peak_s);
 }
 
-/// Returns the mean of each host's last measured uplink limit.
+/// Returns the mean of the last uplink estimates of the hosts without a limit.
 pub fn compute_mean_measured_limit_mbps(run: &Run) -> Option<f64> {
     let limits_mbps = BTreeMap::from_iter(run.events().filter_map(|(_, event)| match *event {
-        Event::UplinkLimitMeasured { host, limit_bps } => Some((host, limit_bps as f64 / 1e6)),
+        Event::HostReported { host, uplink_estimate_bps, .. }
+            if run.hosts[&host].measures_uplink =>
+        {
+            Some((host, uplink_estimate_bps as f64 / 1e6))
+        }
         _ => None,
     }));
     compute_ratio(limits_mbps.values().sum(), limits_mbps.len() as f64)

@@ -92,6 +92,14 @@ pub fn measure_freezes(analysis: &Analysis, metrics: &mut Metrics) {
     let outcomes = || analysis.outcomes.iter();
     (metrics.max_freeze_ms, metrics.max_decodable_freeze_ms) =
         find_max_freezes_ms(outcomes().flat_map(|outcome| &outcome.freezes));
+    let list_freezes =
+        |kind| outcomes().filter(move |it| it.kind == kind).flat_map(|outcome| &outcome.freezes);
+    metrics.max_class_freeze_ms = PerClass {
+        audio: find_max_freezes_ms(list_freezes(MediaKind::Audio)).0,
+        video: find_max_freezes_ms(list_freezes(MediaKind::Video)).0,
+        keyframe: find_max_freezes_ms(list_freezes(MediaKind::Video).filter(|it| it.has_keyframe))
+            .0,
+    };
     let protected_freezes = outcomes().flat_map(|outcome| {
         let Expectation { shed_periods, staged_periods, unprotected_periods, .. } =
             &outcome.expectation;
@@ -115,7 +123,9 @@ pub fn list_worst_freezes(analysis: &Analysis) -> Vec<Freeze> {
             outcome.freezes.iter().map(|freeze| (outcome.expectation.subscription, freeze)),
         );
     }
-    freezes.sort_by_key(|(_, freeze)| Reverse(freeze.interval.duration_us()));
+    freezes.sort_by_key(|(_, freeze)| {
+        Reverse((freeze.interval.duration_us(), freeze.decodable_duration_us))
+    });
     let worst =
         freezes.into_iter().take(LISTED_FREEZE_COUNT).map(|(subscription, freeze)| Freeze {
             host: run.hosts[&subscription.host].name.clone(),

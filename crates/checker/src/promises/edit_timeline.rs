@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::edits::EditResult;
-use crate::event::{DeliveredFrame, EditEffect, EditVerdict, Payload};
+use crate::event::{DeliveredFrame, EditEffect, EditVerdict, Payload, Picture};
 use crate::run::Capture;
 
 pub struct Timeline {
@@ -79,16 +79,20 @@ impl Timeline {
         !self.known_ids.is_empty()
     }
 
-    pub fn find_defect(&self, capture: &Capture, frame: &DeliveredFrame) -> Option<String> {
-        let timestamp_us = frame.timestamp_us;
+    fn count_required_edits(&self, timestamp_us: u64) -> usize {
+        count_reached(&self.required_starts, timestamp_us)
+            - count_reached(&self.required_ends, timestamp_us)
+    }
+
+    /// `captures` ends with the capture of `frame`.
+    pub fn find_defect(&self, captures: &[Capture], frame: &DeliveredFrame) -> Option<String> {
+        let (capture, timestamp_us) = (captures.last()?, frame.timestamp_us);
         if let Some(original) = capture.list_timestamps().next()
             && !capture.list_timestamps().any(|published| published == timestamp_us)
         {
             return Some(format!("it was published with timestamp_us={original}"));
         }
-        let count_reached = |bounds: &[u64]| bounds.partition_point(|bound| *bound <= timestamp_us);
-        let mut missing_count =
-            count_reached(&self.required_starts) - count_reached(&self.required_ends);
+        let mut missing_count = self.count_required_edits(timestamp_us);
         let (mut unknown_count, mut has_excess, mut is_removed) = (0, false, false);
         for edit_id in BTreeSet::from_iter(&frame.edit_ids) {
             match self.edits.get(edit_id).filter(|span| span.allowed.contains(&timestamp_us)) {
@@ -100,7 +104,9 @@ impl Timeline {
                 None => unknown_count += 1,
             }
         }
-        if missing_count > 0 || has_excess || unknown_count > count_reached(&self.unanswered_starts)
+        if missing_count > 0
+            || has_excess
+            || unknown_count > count_reached(&self.unanswered_starts, timestamp_us)
         {
             let required =
                 self.edits.iter().filter(|(_, span)| span.required.contains(&timestamp_us));
@@ -112,7 +118,28 @@ impl Timeline {
             (false, true) if capture.frame.payload_bytes > 0 && unknown_count == 0 => {
                 Some("its payload was removed without a blank or mute".into())
             }
-            _ => None,
+            _ => self.find_picture_defect(captures, frame),
         }
     }
+
+    /// Each edit of a delivered picture is a mask or a crop, which only the stage can apply.
+    fn find_picture_defect(&self, captures: &[Capture], frame: &DeliveredFrame) -> Option<String> {
+        let Picture { is_transcoded, hidden_region_count, .. } = frame.payload.get_picture()?;
+        if usize::from(hidden_region_count) != frame.edit_ids.len() {
+            return Some(format!("its picture has hidden_region_count={hidden_region_count}"));
+        }
+        if is_transcoded || self.edits.is_empty() {
+            return None;
+        }
+        let group_start = captures.iter().rposition(|capture| capture.frame.keyframe).unwrap_or(0);
+        let mut timestamps = captures[group_start..].iter().filter_map(|it| it.frame.timestamp_us);
+        let hidden_us =
+            timestamps.find(|&timestamp_us| self.count_required_edits(timestamp_us) > 0)?;
+        Some(format!("it is predicted from the hidden picture with timestamp_us={hidden_us}"))
+    }
+}
+
+/// Counts the ascending `bounds` up to `timestamp_us`.
+fn count_reached(bounds: &[u64], timestamp_us: u64) -> usize {
+    bounds.partition_point(|bound| *bound <= timestamp_us)
 }

@@ -69,11 +69,24 @@ fn find_order_defect(track: &Track, previous: &Delivery, delivery: &Delivery) ->
             "repeats or precedes the frame delivered before it, incarnation={incarnation} sequence={sequence}"
         ));
     }
-    (frame.incarnation == incarnation && frame.sequence - sequence > 1 && !frame.gap)
-        .then(|| format!("follows sequence={sequence} with gap=false"))
+    if frame.incarnation != incarnation || frame.gap {
+        return None;
+    }
+    // The stage may leave out a picture, if no later one refers to it.
+    let may_skip =
+        delivery.is_decodable && frame.payload.get_picture().is_some_and(|it| it.is_transcoded);
+    if frame.sequence - sequence > 1 && !may_skip {
+        return Some(format!("follows sequence={sequence} with gap=false"));
+    }
+    (frame.payload.get_picture().is_some() && previous.is_decodable && !delivery.is_decodable).then(
+        || format!("is not predicted from sequence={sequence}, but follows it with gap=false"),
+    )
 }
 
 fn find_keyframe_defect(track: &Track, delivery: &Delivery) -> Option<String> {
-    let keyframe = track.captures[delivery.capture_index?].frame.keyframe;
+    let keyframe = match delivery.frame.payload.get_picture() {
+        Some(picture) => picture.reference_distance == 0,
+        None => track.captures[delivery.capture_index?].frame.keyframe,
+    };
     (delivery.frame.keyframe != keyframe).then(|| format!("was published with keyframe={keyframe}"))
 }

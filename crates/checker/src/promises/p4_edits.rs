@@ -34,12 +34,12 @@ pub fn check_edits(analysis: &Analysis, findings: &mut Findings) -> u64 {
             let (frame, Some(index)) = (delivery.frame, delivery.capture_index) else { continue };
             let first_ids =
                 *first_edit_ids.entry((frame.incarnation, index)).or_insert(&frame.edit_ids);
-            let defect = timeline.find_defect(&captures[index], frame).and_then(|_| {
+            let defect = timeline.find_defect(&captures[..=index], frame).and_then(|_| {
                 let is_undecided = |result: &EditResult| {
                     result.discarded_us <= delivery.time_us
                         || is_exposed(analysis, delivery, is_superseded, result)
                 };
-                Timeline::new(results, is_undecided).find_defect(&captures[index], frame)
+                Timeline::new(results, is_undecided).find_defect(&captures[..=index], frame)
             });
             let defect = defect.or_else(|| {
                 (*first_ids != frame.edit_ids)

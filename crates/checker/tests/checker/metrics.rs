@@ -156,6 +156,8 @@ fn shed_subscriptions_count_unless_the_criteria_exclude_them() {
     run.add_plan(4310, PlanObservation { shed: vec![LEAF_VIDEO], ..PlanObservation::default() });
     run.add_plan(7800, PlanObservation::default());
     run.assert_violates(Rule::Gate, "froze for 4000 ms");
+    run.criteria.allow_shed_video = true;
+    assert_eq!(run.assert_passes().max_freeze_ms, 4000.0);
     run.criteria.exclude_shed = true;
     let metrics = run.assert_passes();
     assert_eq!((metrics.shed_subscriptions, metrics.shed_audio_subscriptions), (1, 0));

@@ -141,13 +141,10 @@ fn a_removal_is_due_while_the_publisher_has_a_neighbor_with_a_director() {
 }
 
 #[test]
-fn a_removal_is_due_after_the_partition_of_a_superseded_publisher() {
-    for (is_partition, delivered_until_ms, last_ms, is_overdue) in [
-        (true, 3000, 8100, false),
-        (true, 3000, 11_100, true),
-        (true, 8000, 8100, true),
-        (false, 3000, 8100, true),
-    ] {
+fn the_partition_of_a_superseded_publisher_excuses_no_delivery_after_a_removal() {
+    for (is_partition, delivered_until_ms, is_overdue) in
+        [(true, 3000, false), (true, 8000, true), (false, 8000, true)]
+    {
         let mut run = Fixture::new();
         run.save_change(3000, 2, build_unsubscribe(1));
         if is_partition {
@@ -157,10 +154,13 @@ fn a_removal_is_due_after_the_partition_of_a_superseded_publisher() {
         }
         run.add_fault(FaultScope::Replacement(PUBLISHER), 3500..8000);
         run.remove_deliveries(LEAF_VIDEO, delivered_until_ms..END_MS);
-        run.add_event(last_ms, Event::MediaReceived { host: LEAF, track: VIDEO });
+        run.add_event(8100, Event::MediaReceived { host: LEAF, track: VIDEO });
         let violations = run.build_report().violations;
         let is_violated = violations.iter().any(|violation| violation.rule == Rule::P8);
-        assert_eq!(is_violated, is_overdue, "is_partition={is_partition} last_ms={last_ms}");
+        assert_eq!(
+            is_violated, is_overdue,
+            "is_partition={is_partition} delivered_until_ms={delivered_until_ms}"
+        );
     }
 }
 

@@ -110,3 +110,93 @@ fn a_slot_that_grows_needs_the_larger_picture_from_the_submission_of_its_change(
     deliver_rendition(&mut fixture, 0..8000, SMALL, 300);
     assert_eq!(fixture.assert_passes().full_quality_share, Some(0.8));
 }
+
+#[test]
+fn demand_is_that_of_the_slot_sizes() {
+    let mut fixture = Fixture::new();
+    let source_ratio = fixture.assert_passes().demand_ratio.unwrap();
+    set_slot_size(&mut fixture, 0, LEAF_VIDEO, SMALL);
+    let saved_bps = (source_ratio - fixture.assert_passes().demand_ratio.unwrap()) * 24e6;
+    assert!((saved_bps - 742e3).abs() < 1.0, "saved_bps={saved_bps}");
+}
+
+/// Both subscribers get the source's own pictures.
+fn build_picture_run() -> Fixture {
+    let mut fixture = Fixture::new();
+    for subscription in [RELAY_VIDEO, LEAF_VIDEO] {
+        fixture.alter_deliveries(subscription, 0..END_MS, |_, frame| {
+            frame.gap = false;
+            frame.payload = Payload::Picture(Picture {
+                frame: frame.sequence as u32,
+                reference_distance: (!frame.keyframe).into(),
+                size: MEDIUM,
+                is_transcoded: false,
+                hidden_region_count: 0,
+            });
+        });
+    }
+    fixture
+}
+
+/// Calls `alter` for the pictures of both subscribers, and then sets their keyframe flags.
+fn alter_pictures(fixture: &mut Fixture, captures_ms: Range<i64>, alter: impl Fn(&mut Picture)) {
+    for subscription in [RELAY_VIDEO, LEAF_VIDEO] {
+        fixture.alter_deliveries(subscription, captures_ms.clone(), |_, frame| {
+            let Payload::Picture(picture) = &mut frame.payload else { unreachable!() };
+            alter(picture);
+            frame.keyframe = picture.reference_distance == 0;
+        });
+    }
+}
+
+#[test]
+fn a_switch_without_a_keyframe_is_a_decodable_freeze_although_no_frame_is_missed() {
+    let mut fixture = build_picture_run();
+    alter_pictures(&mut fixture, 5000..END_MS, |picture| picture.is_transcoded = true);
+    fixture.assert_violates(Rule::P2, "is not predicted from sequence=124");
+    for subscription in [RELAY_VIDEO, LEAF_VIDEO] {
+        fixture.alter_deliveries(subscription, 5000..5040, |_, frame| frame.gap = true);
+    }
+    let metrics = fixture.assert_passes();
+    assert_eq!((metrics.missed_frames, metrics.max_decodable_freeze_ms), (0, 1000.0));
+
+    alter_pictures(&mut fixture, 5000..5040, |picture| picture.reference_distance = 0);
+    assert_eq!(fixture.assert_passes().max_decodable_freeze_ms, 0.0);
+}
+
+#[test]
+fn a_keyframe_of_the_stage_ends_a_decodable_freeze() {
+    let mut fixture = build_picture_run();
+    fixture.remove_deliveries(LEAF_VIDEO, 4400..4440);
+    fixture.alter_deliveries(LEAF_VIDEO, 4440..4480, |_, frame| frame.gap = true);
+    let metrics = fixture.assert_passes();
+    assert_eq!(metrics.max_decodable_freeze_ms, 1600.0);
+    assert_eq!(metrics.max_class_freeze_ms, PerClass { audio: 0.0, video: 40.0, keyframe: 0.0 });
+    alter_pictures(&mut fixture, 4600..4640, |picture| picture.reference_distance = 0);
+    assert_eq!(fixture.assert_passes().max_decodable_freeze_ms, 200.0);
+}
+
+#[test]
+fn a_transcoded_picture_has_full_quality_only_at_the_size_of_its_slot() {
+    let mut fixture = build_picture_run();
+    set_slot_size(&mut fixture, 0, LEAF_VIDEO, MEDIUM);
+    alter_pictures(&mut fixture, 4000..6000, |picture| picture.is_transcoded = true);
+    assert_eq!(fixture.assert_passes().full_quality_share, Some(1.0));
+    alter_pictures(&mut fixture, 4000..6000, |picture| picture.size = SMALL);
+    assert_eq!(fixture.assert_passes().full_quality_share, Some(0.8));
+}
+
+#[test]
+fn p4_rejects_a_picture_that_shows_a_masked_region_or_is_predicted_from_one() {
+    let mut fixture = build_picture_run();
+    fixture.accept_edit(7, 4000, EditEffect::Annotate);
+    fixture.accept_edit(8, 5000, EditEffect::Clear { edit_id: 7 });
+    fixture.apply_edit(7, 4000..5000);
+    fixture.assert_violates(Rule::P4, "hidden_region_count=0");
+    alter_pictures(&mut fixture, 4000..5000, |picture| {
+        (picture.is_transcoded, picture.hidden_region_count) = (true, 1)
+    });
+    fixture.assert_violates(Rule::P4, "predicted from the hidden picture");
+    alter_pictures(&mut fixture, 5000..6000, |picture| picture.is_transcoded = true);
+    fixture.assert_passes();
+}

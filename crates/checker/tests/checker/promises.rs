@@ -219,14 +219,32 @@ fn p7_rejects_a_restarted_publisher_whose_timestamps_decrease() {
 }
 
 #[test]
-fn p8_rejects_media_at_a_host_that_never_subscribed() {
+fn p8_allows_ciphertext_but_no_delivery_at_a_host_that_never_subscribed() {
     let mut run = Fixture::new();
-    run.add_host(3, "node", true);
-    run.add_host(4, "guest", false);
+    run.add_host(3, "guest", false);
     run.add_event(4000, Event::MediaReceived { host: 3, track: VIDEO });
     run.assert_passes();
-    run.add_event(4000, Event::MediaReceived { host: 4, track: VIDEO });
+    run.alter_deliveries(LEAF_VIDEO, 4000..4040, |_, frame| frame.host = 3);
     run.assert_violates(Rule::P8, r#"host="guest""#);
+}
+
+#[test]
+fn p8_rejects_ciphertext_in_another_session() {
+    let mut run = Fixture::new();
+    run.add_event(0, Event::SessionDeclared { session: 1, name: "other".into() });
+    let declaration = HostDeclaration {
+        host: 3,
+        session: 1,
+        name: "node".into(),
+        relay_node: true,
+        carries_media: true,
+        uplink_limit_bps: 8_000_000,
+        measures_uplink: false,
+    };
+    run.add_event(0, Event::HostDeclared(Box::new(declaration)));
+    run.assert_passes();
+    run.add_event(4000, Event::MediaReceived { host: 3, track: VIDEO });
+    run.assert_violates(Rule::P8, r#"host="node""#);
 }
 
 #[test]

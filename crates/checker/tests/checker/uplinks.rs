@@ -57,15 +57,33 @@ fn a_slow_broadcast_fails_its_gate_and_shows_in_each_report() {
 }
 
 #[test]
-fn a_host_must_keep_to_the_limit_that_it_last_measured() {
+fn only_a_host_with_a_limit_must_keep_to_it() {
     let mut fixture = Fixture::new();
     for time_ms in (3000..5000).step_by(50) {
-        // 6 Mbps.
-        let event = Event::WireSent { host: LEAF, interval_us: 50_000, ip_bytes: 37_500 };
+        // 12 Mbps.
+        let event = Event::WireSent { host: LEAF, interval_us: 50_000, ip_bytes: 75_000 };
         fixture.add_event(time_ms, event);
     }
-    fixture.add_event(0, Event::UplinkLimitMeasured { host: LEAF, limit_bps: 7_000_000 });
-    assert_eq!(fixture.assert_passes().mean_measured_limit_mbps, Some(7.0));
-    fixture.add_event(4000, Event::UplinkLimitMeasured { host: LEAF, limit_bps: 4_000_000 });
-    fixture.assert_violates(Rule::P6, "uplink_limit_bps=4000000");
+    fixture.assert_violates(Rule::P6, "uplink_limit_bps=8000000");
+    for record in &mut fixture.recording.records {
+        if let Event::HostDeclared(host) = &mut record.event {
+            host.measures_uplink = host.host == LEAF;
+        }
+    }
+    fixture.assert_passes();
+}
+
+#[test]
+fn only_the_2_s_after_a_dip_of_the_same_uplink_are_omitted() {
+    let measure_dip = |host, slow_period_ms| {
+        let mut fixture = Fixture::new();
+        add_broadcast(&mut fixture, LEAF, 0, slow_period_ms);
+        fixture.add_fault(FaultScope::UplinkDip(host), 5000..9000);
+        let metrics = fixture.assert_passes();
+        assert_eq!(metrics.broadcast_rate_share_without_dips, metrics.steady_broadcast_rate_share);
+        [metrics.broadcast_rate_share, metrics.steady_broadcast_rate_share]
+    };
+    assert_eq!(measure_dip(LEAF, 6600..7000), [Some(0.9), Some(1.0)]);
+    assert_eq!(measure_dip(LEAF, 6700..7100), [Some(0.9), Some(0.975)]);
+    assert_eq!(measure_dip(RELAY, 6600..7000), [Some(0.9); 2]);
 }

@@ -7,6 +7,7 @@ use trackmesh_protocol::api::{EditList, EditRequest, EditView, StopConfirmation,
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::layout::Region;
+use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::{SessionTimestamp, to_microseconds};
 use trackmesh_protocol::units::HumanDuration;
 
@@ -53,6 +54,11 @@ enum EditCommand {
     /// State that the replaced or removed processes of a host no longer run, so that edits are
     /// accepted again
     ConfirmStopped { host: String },
+    /// State that the encoder of a track is live, so that its host no longer withholds it after a clear
+    ConfirmInput {
+        #[arg(value_name = "HOST/TRACK")]
+        track: String,
+    },
 }
 
 #[derive(Args)]
@@ -114,6 +120,11 @@ pub async fn run_edit_command(
             return output.print_result(&StopConfirmation { host }, |confirmation| {
                 format!("Recorded that the earlier processes of {} have stopped", confirmation.host)
             });
+        }
+        EditCommand::ConfirmInput { track } => {
+            let request = vec![Operation::ConfirmInput { track: track.clone() }].into();
+            let response = client.submit_change(session, &request).await?;
+            return output.print_result(&response, |_| format!("Confirmed the input of {track}"));
         }
         EditCommand::Mask(RegionArguments { track, x, y, width, height }) => {
             (track, EditOperation::Mask(Region { x, y, width, height }))

@@ -8,16 +8,18 @@ use std::process::ExitCode;
 use anyhow::bail;
 use clap::{Args, Subcommand};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use trackmesh_client::ClientError;
 use trackmesh_protocol::api::{ChangeRequest, ChangeResponse, Problem};
 use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::keyword::deserialize_keyword;
+use trackmesh_protocol::manifest::{Bus, Quality};
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::operation::Operation;
 
+pub(super) use self::format::format_change;
 pub use self::format::summarize_change;
-use self::format::{
-    format_change, format_history, format_manifest, format_operation, format_operations,
-};
+use self::format::{format_history, format_manifest, format_operation, format_operations};
 use super::connection::Connection;
 use super::show_file::{DiffOptions, ShowDiff, ShowFile};
 
@@ -32,7 +34,11 @@ enum ManifestCommand {
     /// Print the manifest (default)
     Show,
     /// Print the manifest as a show file
-    Export,
+    Export {
+        /// List every host with all that it has, instead of groups and shared layouts
+        #[arg(long)]
+        expanded: bool,
+    },
     /// List the operations that `apply` would save
     Diff(ShowFileArguments),
     /// Make the manifest match a show file, in one change
@@ -55,12 +61,8 @@ enum ManifestCommand {
     Subscribe {
         #[command(flatten)]
         subscriptions: SubscriptionArguments,
-        /// Under overload, lower values are shed first [default: the current value, or 0]
-        #[arg(long, allow_negative_numbers = true)]
-        priority: Option<i32>,
-        /// Deliver the tracks without mixing them
-        #[arg(long)]
-        standby: bool,
+        #[command(flatten)]
+        settings: SubscriptionSettings,
     },
     /// Unsubscribe a host from tracks
     Unsubscribe(SubscriptionArguments),
@@ -94,6 +96,23 @@ struct SubscriptionArguments {
 }
 
 #[derive(Args)]
+struct SubscriptionSettings {
+    /// Under overload, lower values are shed first [default: the current value, or 0]
+    #[arg(long, allow_negative_numbers = true)]
+    priority: Option<i32>,
+    /// Deliver the tracks without mixing them
+    #[arg(long)]
+    standby: bool,
+    /// `slot` for the rendition that covers the host's slot, or `source` [default: the current
+    /// value, or slot]
+    #[arg(long, value_parser = parse_keyword::<Quality>)]
+    quality: Option<Quality>,
+    /// `program`, or `monitor` for the host's headphones only [default: the current value, or program]
+    #[arg(long, value_parser = parse_keyword::<Bus>)]
+    bus: Option<Bus>,
+}
+
+#[derive(Args)]
 struct ChangeOptions {
     /// Report what would fit, and save nothing
     #[arg(long)]
@@ -104,12 +123,14 @@ struct ChangeOptions {
 }
 
 #[derive(Serialize)]
-struct ChangeReport {
+pub(super) struct ChangeReport {
     /// Empty if `is_repeat`.
     operations: Vec<Operation>,
     /// Whether `response` is the result of an earlier attempt.
     #[serde(skip)]
     is_repeat: bool,
+    #[serde(skip)]
+    is_dry_run: bool,
     #[serde(flatten)]
     response: ChangeResponse,
 }
@@ -124,9 +145,9 @@ pub async fn run_manifest_command(
         ManifestCommand::Show => {
             return output.print_result(&client.get_manifest(session).await?, format_manifest);
         }
-        ManifestCommand::Export => {
+        ManifestCommand::Export { expanded } => {
             let show = ShowFile::from(client.get_manifest(session).await?);
-            let text = toml::to_string(&show)?;
+            let text = show.format_text(!expanded)?;
             return output.print_result(&show, |_| text);
         }
         ManifestCommand::History { after_version, limit } => {
@@ -151,9 +172,8 @@ pub async fn run_manifest_command(
         ManifestCommand::Take { scene, options } => {
             (vec![Operation::TakeScene { name: scene }].into(), options)
         }
-        ManifestCommand::Subscribe { subscriptions, priority, standby } => {
-            let report =
-                subscribe_host(connection, session, subscriptions, priority, standby).await?;
+        ManifestCommand::Subscribe { subscriptions, settings } => {
+            let report = subscribe_host(connection, session, subscriptions, settings).await?;
             return output.print_result(&report, format_change);
         }
         ManifestCommand::Unsubscribe(SubscriptionArguments { host, tracks, options }) => {
@@ -166,18 +186,28 @@ pub async fn run_manifest_command(
     output.print_result(&report, format_change)
 }
 
+fn parse_keyword<T: DeserializeOwned>(text: &str) -> Result<T, serde_json::Error> {
+    deserialize_keyword(serde_json::Value::from(text))
+}
+
 async fn subscribe_host(
     connection: &Connection,
     session: &str,
     SubscriptionArguments { host, tracks, options }: SubscriptionArguments,
-    priority: Option<i32>,
-    standby: bool,
+    SubscriptionSettings { priority, standby, quality, bus }: SubscriptionSettings,
 ) -> anyhow::Result<ChangeReport> {
+    let mut previous = connection.client.get_manifest(session).await?;
+    previous.subscriptions.retain(|entry| fold_name(&entry.host) == fold_name(&host));
+    let find_previous = |track: &str| {
+        previous.subscriptions.iter().find(|entry| fold_name(&entry.track) == fold_name(track))
+    };
     let subscribe = |track: &String, priority: Option<i32>| Operation::Subscribe {
         host: host.clone(),
         track: track.clone(),
         priority: priority.unwrap_or(0),
         standby,
+        quality: quality.or(find_previous(track).map(|entry| entry.quality)).unwrap_or_default(),
+        bus,
     };
     let change = ChangeRequest {
         operations: tracks.iter().map(|track| subscribe(track, priority)).collect(),
@@ -189,14 +219,7 @@ async fn subscribe_host(
         return submit_change(connection, session, change, options.dry_run).await;
     }
     // The director chooses the priorities. The manifest and the history serve only to report them.
-    let mut previous = connection.client.get_manifest(session).await?;
-    previous.subscriptions.retain(|entry| fold_name(&entry.host) == fold_name(&host));
-    let find_priority = |track: &str| {
-        let mut entries = previous.subscriptions.iter();
-        entries
-            .find(|entry| fold_name(&entry.track) == fold_name(track))
-            .map(|entry| entry.priority)
-    };
+    let find_priority = |track: &str| find_previous(track).map(|entry| entry.priority);
     let mut report = submit_change(connection, session, change, options.dry_run).await?;
     report.operations = tracks.iter().map(|track| subscribe(track, find_priority(track))).collect();
     let version = report.response.version;
@@ -238,9 +261,9 @@ async fn apply_show_file(
         operations,
         expected_version,
         expected_created_at_us,
-        keep_edits: !end_edits,
-        keep_priorities: false,
+        end_edits,
         fingerprint,
+        ..ChangeRequest::default()
     };
     let matches_file =
         change.operations.is_empty() && expected_version.is_none_or(|expected| expected == version);
@@ -255,14 +278,17 @@ async fn apply_show_file(
             ChangeReport {
                 operations: Vec::new(),
                 is_repeat: false,
+                is_dry_run: dry_run,
                 response: ChangeResponse { version, ..ChangeResponse::default() },
             }
         }
         result => result?,
     };
     // Versions increase, so a change of this attempt would have a later one.
-    if !dry_run && report.response.version < version + u64::from(!report.operations.is_empty()) {
-        return Ok(ChangeReport { operations: Vec::new(), is_repeat: true, ..report });
+    let is_repeat = report.response.version < version + u64::from(!report.operations.is_empty());
+    if !dry_run && (is_repeat || report.operations.is_empty()) {
+        let response = ChangeResponse { version: report.response.version, ..Default::default() };
+        return Ok(ChangeReport { operations: Vec::new(), is_repeat, response, ..report });
     }
     Ok(report)
 }
@@ -305,7 +331,7 @@ impl ShowFileArguments {
     }
 }
 
-async fn submit_change(
+pub(super) async fn submit_change(
     connection: &Connection,
     session: &str,
     change: ChangeRequest,
@@ -314,16 +340,19 @@ async fn submit_change(
     let result = if dry_run {
         connection.client.preview_change(session, &change).await
     } else {
-        connection.client.submit_change(session, &change).await
+        connection.client.submit_reported_change(session, &change).await
     };
     match result {
         Ok(ChangeResponse { session_ended: true, version, .. }) => bail!(
             "nothing was saved: the idempotency key belongs to version={version} of an earlier \
              session={session:?}, which has ended; use a new key"
         ),
-        Ok(response) => {
-            Ok(ChangeReport { operations: change.operations, is_repeat: false, response })
-        }
+        Ok(response) => Ok(ChangeReport {
+            operations: change.operations,
+            is_repeat: false,
+            is_dry_run: dry_run,
+            response,
+        }),
         Err(ClientError::Problem(problem)) if problem.code == "edits_in_force" => {
             Err(anyhow::Error::new(ClientError::Problem(problem))
                 .context("nothing was saved; clear the edits or pass --end-edits"))

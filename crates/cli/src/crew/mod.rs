@@ -2,17 +2,23 @@
 
 mod connection;
 mod edit;
+mod incidents;
 mod manifest;
+mod monitor;
 pub mod output;
+mod record;
+mod relay;
 mod session;
 mod show_file;
 mod status;
+mod talk;
 
 use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
 
 use self::connection::{Connection, ConnectionArguments};
+pub use self::relay::{RelayCommand, run_relay_command};
 
 #[derive(Subcommand)]
 pub enum CrewCommand {
@@ -22,6 +28,12 @@ pub enum CrewCommand {
     Manifest(CrewArguments<manifest::ManifestArguments>),
     /// Mask, crop, blank or mute a track from an exact frame
     Edit(CrewArguments<edit::EditArguments>),
+    /// Talk to hosts off air, and take their voices off air for a break
+    Talk(CrewArguments<talk::TalkArguments>),
+    /// Open the console with a live picture and level of every source, until Ctrl-C
+    Monitor(CrewArguments<monitor::MonitorArguments>),
+    /// Start and stop isolated recordings on the hosts' machines
+    Record(CrewArguments<record::RecordArguments>),
     /// Show the state of a session's hosts, links and subscriptions
     Status(CrewArguments<status::StatusArguments>),
 }
@@ -56,6 +68,9 @@ pub async fn run_crew_command(command: CrewCommand) -> anyhow::Result<ExitCode> 
             arguments.run_command(manifest::run_manifest_command).await
         }
         CrewCommand::Edit(arguments) => arguments.run_command(edit::run_edit_command).await,
+        CrewCommand::Talk(arguments) => arguments.run_command(talk::run_talk_command).await,
+        CrewCommand::Monitor(arguments) => arguments.run_command(monitor::run_monitor).await,
+        CrewCommand::Record(arguments) => arguments.run_command(record::run_record_command).await,
         CrewCommand::Status(arguments) => arguments.run_command(status::run_status_command).await,
     }
 }

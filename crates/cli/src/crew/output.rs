@@ -9,7 +9,7 @@ use comfy_table::{Table, presets};
 use serde::Serialize;
 use serde_json::Value;
 use trackmesh_client::ClientError;
-use trackmesh_protocol::api::Degradations;
+use trackmesh_protocol::api::{Degradations, UnsubscribedSlot};
 use trackmesh_protocol::time::SessionTimestamp;
 
 #[derive(Clone, Copy, Args)]
@@ -83,9 +83,14 @@ pub fn format_degradation_counts(lists: &Degradations) -> String {
     )
 }
 
-/// Counts the degraded subscriptions, and lists those that lack capacity.
+/// Counts the degraded subscriptions, and lists those that lack capacity and the empty slots.
 pub fn format_degradations(lists: &Degradations) -> String {
-    let summary = format!("Subscriptions: {}\n\n", format_degradation_counts(lists));
+    let mut summary = format!("Subscriptions: {}\n", format_degradation_counts(lists));
+    for UnsubscribedSlot { host, slot, track } in &lists.unsubscribed_slots {
+        summary +=
+            &format!("Slot {slot} of {host} is empty: the host is not subscribed to {track}.\n");
+    }
+    summary.push('\n');
     let mut rows = Vec::new();
     for (state, list) in [
         ("shed", &lists.shed),

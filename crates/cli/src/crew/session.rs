@@ -1,5 +1,6 @@
 //! `trackmesh session`: sessions, invitations and tokens.
 
+use std::cmp::Reverse;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -15,6 +16,7 @@ use trackmesh_protocol::units::HumanDuration;
 use trackmesh_support::{check_replaceable_file, write_secret_file};
 
 use super::connection::Connection;
+use super::incidents::{IncidentArguments, print_incidents};
 use super::output::{Output, format_scalar, format_table};
 
 /// The number of hexadecimal digits in a token that a director issues.
@@ -28,8 +30,10 @@ pub struct SessionArguments {
 
 #[derive(Subcommand)]
 enum SessionCommand {
-    /// List the sessions (default)
+    /// List the sessions with their health, worst first (default)
     List,
+    /// List who froze when and why, and the faults of hosts
+    Incidents(IncidentArguments),
     /// Create a session with an empty manifest
     Create { name: String },
     /// Disconnect the hosts of a session, and delete its manifest and tokens
@@ -81,7 +85,7 @@ enum RoleArgument {
 }
 
 #[derive(Args)]
-struct SecretDestination {
+pub(super) struct SecretDestination {
     /// Write the secret to this file, with mode 0600, instead of printing it
     #[arg(long, value_name = "FILE")]
     output_file: Option<PathBuf>,
@@ -89,7 +93,7 @@ struct SecretDestination {
 
 impl SecretDestination {
     /// Call it before the secret is issued, because an invitation revokes the earlier one.
-    fn check_output_file(
+    pub(super) fn check_output_file(
         &self,
         expected_contents: &str,
         is_expected: impl FnOnce(&[u8]) -> bool,
@@ -102,7 +106,7 @@ impl SecretDestination {
         })
     }
 
-    fn emit_secret(
+    pub(super) fn emit_secret(
         self,
         output: Output,
         response: &impl Serialize,
@@ -125,8 +129,13 @@ pub async fn run_session_command(
     let Connection { client, output, .. } = connection;
     match arguments.command.unwrap_or(SessionCommand::List) {
         SessionCommand::List => {
-            output.print_result(&client.list_sessions().await?, format_sessions)
+            let mut list = client.list_sessions().await?;
+            list.sessions.sort_by_key(|session| {
+                session.health.as_ref().map(|it| (it.level, Reverse(it.affected_host_count)))
+            });
+            output.print_result(&list, format_sessions)
         }
+        SessionCommand::Incidents(arguments) => print_incidents(connection, arguments).await,
         SessionCommand::Create { name } => {
             let summary = client.create_session(&name).await?;
             output.print_result(&summary, |_| format!("Created session {name:?}."))
@@ -193,15 +202,22 @@ async fn run_token_command(
 
 fn format_sessions(list: &SessionList) -> String {
     let rows = list.sessions.iter().map(|session| {
+        let health = session.health.as_ref();
         [
             session.name.clone(),
             session.manifest_version.to_string(),
             session.host_count.to_string(),
             session.track_count.to_string(),
             session.subscription_count.to_string(),
+            format_scalar(health.map(|health| health.level)),
+            format_scalar(health.map(|health| health.hosts_up)),
+            health.map(|health| health.problems.join("; ")).unwrap_or_default(),
         ]
     });
-    format_table(["SESSION", "VERSION", "HOSTS", "TRACKS", "SUBSCRIPTIONS"], rows)
+    format_table(
+        ["SESSION", "VERSION", "HOSTS", "TRACKS", "SUBSCRIPTIONS", "HEALTH", "UP", "PROBLEMS"],
+        rows,
+    )
 }
 
 fn format_tokens(list: &TokenList) -> String {

@@ -53,6 +53,17 @@ fn format_status(status: &SessionStatus, list_links: bool) -> String {
     let header =
         ["HOST", "STATE", "SENDING", "PLANNED", "RESERVE", "UPLINK", "LINKS", "WORST LINK"];
     text += &format_table(header, status.hosts.iter().map(format_host));
+    if status.restore_unconfirmed {
+        text += "Hosts wait for `trackmesh director confirm-restore`, and no edit is accepted.\n";
+    }
+    for HostStatusView { host, release, .. } in &status.hosts {
+        text.extend(release.iter().map(|release| {
+            let directors = &status.director_release;
+            format!(
+                "{host} needs upgrade: it runs release {release}, and the directors {directors}.\n"
+            )
+        }));
+    }
     let reports =
         || status.hosts.iter().filter_map(|host| Some((&host.host, host.measurement.as_ref()?)));
     if list_links {

@@ -1,6 +1,7 @@
 //! `trackmesh director`: runs a replica, or operates on the replica group.
 
 mod members;
+mod restore;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -12,7 +13,6 @@ use trackmesh_director::backup::{
     Backup, read_backup_file, read_data_directory, write_backup_file,
 };
 use trackmesh_director::group::{GroupFile, NewGroup, parse_replica_address};
-use trackmesh_director::later_state::merge_later_states;
 use trackmesh_director::operator::OperatorClient;
 use trackmesh_director::platform::Platform;
 use trackmesh_director::server::ServerConfig;
@@ -58,12 +58,22 @@ enum DirectorCommand {
         #[arg(long, value_name = "FILE")]
         backup_file: PathBuf,
         /// A backup of the latest state that any replica still holds. Its tokens and invitations
-        /// replace those of the restored backup, so that no revocation is undone [default: the
-        /// latest data directory of the group beside --data-directory or --group-file].
+        /// replace those of the restored backup, so that no revocation is undone.
         #[arg(long, value_name = "FILE")]
         latest_backup_file: Option<PathBuf>,
         #[command(flatten)]
         new_group: NewGroupArguments,
+    },
+    /// List the credentials that a restore or a rollback has suspended, and release them with --yes.
+    ConfirmRestore {
+        #[command(flatten)]
+        group: GroupArguments,
+        /// The administrator token.
+        #[arg(long, value_name = "FILE")]
+        token_file: PathBuf,
+        /// State that the listed credentials are valid, and that no host is running cut off.
+        #[arg(long)]
+        yes: bool,
     },
     /// Write the state of the group to a file.
     Backup {
@@ -200,38 +210,24 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
         DirectorCommand::Restore { backup_file, latest_backup_file, new_group } => {
             let new_group = NewGroup::from(new_group);
             let mut backup: Backup<DirectorState> = read_backup_file(&backup_file)?;
-            let mut source = latest_backup_file;
-            if let Some(path) = &source {
+            if let Some(path) = &latest_backup_file {
                 replace_credentials(&mut backup, path)
                     .with_context(|| format!("cannot use latest_backup_file={path:?}"))?;
-            } else {
-                let states = merge_later_states(&mut backup, &new_group)?;
-                source = states.credential_directory;
-                for (directory, credentials) in states.revocation_directories {
-                    println!(
-                        "{} may be a drill, so only its revocations since release 0.2.1 are kept. If \
-                         it was the live group, restore again with its backup as --latest-backup-file.",
-                        directory.display()
-                    );
-                    credentials.iter().for_each(|credential| println!("  Revoked {credential}."));
-                }
             }
             backup.state.mark_restored();
-            backup.state.set_restore_id(trackmesh_support::read_unix_time_us());
             new_group.restore_backup(backup)?;
             print_new_group(&new_group);
-            match source {
-                Some(path) => {
-                    println!("The tokens and invitations are those of {}.", path.display())
-                }
-                None => println!(
-                    "No later data directory was found that continues the backup. Without \
-                     --latest-backup-file, the tokens and invitations that were revoked after the \
-                     backup are valid again, unless the backup's own group recorded their revocation on a \
-                     replica's machine, with release 0.2.1 or later. Read each replica's log once the \
-                     group has formed: it names what it has revoked, and what you may have to revoke."
-                ),
-            }
+            println!(
+                "Its tokens and invitations are suspended until `trackmesh director confirm-restore`."
+            );
+        }
+        DirectorCommand::ConfirmRestore { group, token_file, yes } => {
+            return restore::confirm_restore(
+                &GroupFile::read_file(&group.group_file)?,
+                &token_file,
+                yes,
+            )
+            .await;
         }
         DirectorCommand::Backup { group, backup_file, data_directory } => {
             let group = GroupFile::read_file(&group.group_file)?;
@@ -277,10 +273,7 @@ fn replace_credentials(backup: &mut Backup<DirectorState>, path: &Path) -> anyho
         latest.tls.compute_pin()? == backup.tls.compute_pin()?,
         "it belongs to another group than backup_file"
     );
-    backup.state.replace_credentials(&latest.state)?;
-    backup.state.copy_revocations(&latest.state);
-    backup.state.set_revocation_gap(None);
-    Ok(())
+    Ok(backup.state.replace_credentials(&latest.state)?)
 }
 
 fn print_new_group(new_group: &NewGroup) {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use clap::Args;
 use trackmesh_host::network::{
-    NatBehavior, NetworkReport, check_network, find_default_listen_address,
+    DEFAULT_BROADCAST_BPS, NatBehavior, NetworkReport, check_network, find_default_listen_address,
 };
 
 use super::{NetworkArguments, read_invitation};
@@ -25,7 +25,9 @@ pub async fn run_check(
 ) -> anyhow::Result<ExitCode> {
     let invitation = read_invitation(&network)?;
     let listen_address = network.listen.unwrap_or_else(find_default_listen_address);
-    let report = check_network(&invitation, listen_address, network.broadcast_bitrate.0).await?;
+    let broadcast_bps =
+        network.broadcast_bitrate.map_or(DEFAULT_BROADCAST_BPS, |bitrate| bitrate.0);
+    let report = check_network(&invitation, listen_address, broadcast_bps).await?;
     let text = if json { serde_json::to_string_pretty(&report)? } else { format_report(&report) };
     writeln!(std::io::stdout(), "{text}")?;
     Ok(if report.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

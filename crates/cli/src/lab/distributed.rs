@@ -28,6 +28,12 @@ pub enum DistributedCommand {
         #[arg(long, value_name = "ADDRESS")]
         listen: SocketAddr,
     },
+    /// Separate machines: exit at the next start time that is announced
+    WaitForStart {
+        /// Address of `trackmesh lab clock`
+        #[arg(long, value_name = "HOST:PORT")]
+        reference: String,
+    },
     /// Separate machines: create a scenario's sessions and invitations
     Prepare {
         #[command(flatten)]
@@ -83,10 +89,10 @@ pub struct PlayArguments {
 pub struct DirectorArguments {
     /// URLs of the director replicas; repeatable or separated by commas
     #[arg(long, required = true, value_name = "URL", value_delimiter = ',')]
-    director: Vec<String>,
+    pub(super) director: Vec<String>,
     /// File that contains the administrator token
     #[arg(long, value_name = "FILE")]
-    token_file: PathBuf,
+    pub(super) token_file: PathBuf,
 }
 
 #[derive(Args)]
@@ -174,6 +180,9 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
                 socket.with_context(|| format!("cannot listen on UDP address {listen}"))?;
             eprintln!("serving the reference clock on {}", socket.local_addr()?);
             serve_reference_clock(socket).await?;
+        }
+        DistributedCommand::WaitForStart { reference } => {
+            trackmesh_lab::distributed::sleep_until_announced_start(&reference).await?
         }
         DistributedCommand::Prepare { player, directors, invitation_directory } => {
             let (workload, client) = (player.workload.load_workload()?, directors.create_client()?);

@@ -1,6 +1,7 @@
 //! `trackmesh lab` and `trackmesh demo`.
 
 mod campaign;
+mod codec_model;
 mod control_hosts;
 mod demo;
 mod distributed;
@@ -17,14 +18,19 @@ use clap::{Args, Subcommand};
 use trackmesh_lab::playback::Progress;
 use trackmesh_lab::scenario::{Overrides, Scenario};
 use trackmesh_lab::workload::Workload;
-use trackmesh_protocol::units::HumanDuration;
+use trackmesh_protocol::units::{Bitrate, HumanDuration};
 
 pub use demo::{DemoArguments, run_demo};
+
+const MISSING_FEATURE_MESSAGE: &str =
+    "this build omits feature=\"lab\"; in a checkout, run `cargo run --release -- lab ...`";
 
 #[derive(Subcommand)]
 pub enum LabCommand {
     /// Run a scenario and check every promise; exit status 1 if one broke or a gate was missed
     Run(run::RunArguments),
+    /// Separate machines: run and check this machine's sessions of a scenario, on running directors
+    RunShard(run::ShardArguments),
     /// Simulate random fault schedules; exit status 1 if one broke a promise or did not recover
     Campaign(campaign::CampaignArguments),
     /// Simulate populations of scenarios; exit status 1 if a run failed or a metric got worse
@@ -43,6 +49,9 @@ pub enum LabCommand {
     /// input describes
     #[command(subcommand, hide = true)]
     RunNode(node::NodeCommand),
+    /// For `host --stage-subcommand`: answer the jobs of the media stage with the codec model
+    #[command(hide = true)]
+    RunCodecModel,
     /// For `lab run`: execute a command that ends with the parent process
     #[cfg(target_os = "linux")]
     #[command(hide = true)]
@@ -65,12 +74,16 @@ impl LabCommand {
 
     pub fn run_command(self) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Run(arguments) => run::run_scenario(arguments),
-            Self::RunNode(command) => node::run_node(command),
+            Self::RunCodecModel => codec_model::run_codec_model(),
             #[cfg(target_os = "linux")]
             Self::Exec { parent_pid, argv } => {
                 Err(trackmesh_lab::cluster::execute_as_child(&argv, parent_pid).into())
             }
+            // `up` and `demo` need the commands above. The linker drops the code of those below.
+            _ if !cfg!(feature = "lab") => anyhow::bail!(MISSING_FEATURE_MESSAGE),
+            Self::Run(arguments) => run::run_scenario(arguments),
+            Self::RunShard(arguments) => run::run_shard(arguments),
+            Self::RunNode(command) => node::run_node(command),
             Self::Campaign(arguments) => campaign::run_campaign(arguments),
             Self::Population(arguments) => population::run_populations(arguments),
             Self::Check(arguments) => recording::check_recording(arguments),
@@ -96,13 +109,22 @@ struct WorkloadArguments {
     /// Duration, such as 10s, instead of the scenario's
     #[arg(long)]
     duration: Option<HumanDuration>,
+    /// Set limits by hand: give each host without `uplink_limit` its uplink less this, such as 7Mbps
+    #[arg(long, value_name = "BITRATE")]
+    uplink_reserve: Option<Bitrate>,
 }
 
 impl WorkloadArguments {
     fn load_workload(&self) -> anyhow::Result<Workload> {
+        self.expand_scenario(&Scenario::load(&self.scenario)?, self.seed)
+    }
+
+    fn expand_scenario(&self, scenario: &Scenario, seed: u64) -> anyhow::Result<Workload> {
         let duration = self.duration.map(|duration| duration.0);
-        Scenario::load(&self.scenario)?
-            .expand(self.seed, &Overrides { host_count: self.hosts, duration })
+        scenario.expand(
+            seed,
+            &Overrides { host_count: self.hosts, duration, uplink_reserve: self.uplink_reserve },
+        )
     }
 }
 

@@ -70,9 +70,10 @@ impl Cluster {
         let paths = ["manifest", "history", "edits", "/v1/sessions", "/v1/tokens"];
         let mut replies =
             futures_util::future::join_all(paths.map(|path| self.get_json(path))).await;
-        // Plans and joins also advance the revision.
+        // Plans and joins also change the revision and the health.
         for session in replies[3]["sessions"].as_array_mut().unwrap() {
             session["revision"].take();
+            session["health"].take();
         }
         replies
     }
@@ -93,6 +94,7 @@ impl Cluster {
         command
             .args(arguments)
             .current_dir(&self.directory)
+            .env("XDG_DATA_HOME", self.directory.path().join("user-data"))
             .env("TRACKMESH_CLUSTER", "cluster.json");
         command
     }

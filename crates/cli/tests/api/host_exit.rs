@@ -26,6 +26,7 @@ async fn start_guest_process(cluster: &Cluster, launcher: &str, invitation: &str
     let mut command = tokio::process::Command::new("env");
     command.args(["--default-signal=HUP", launcher, env!("CARGO_BIN_EXE_trackmesh"), "host"]);
     command.args(["--uplink-limit=25Mbps", "--listen=127.0.0.1:0", "--invitation", invitation]);
+    command.arg("--key-file=trackmesh-host.key");
     command.arg(format!("--api-listen={}", port.address)).current_dir(cluster.directory.path());
     let process = command.kill_on_drop(true).spawn().unwrap();
     let client =

@@ -24,7 +24,7 @@ impl MediaPath {
     }
 
     pub async fn connect_hosts(publisher: &HostClient, subscriber: &HostClient) -> Self {
-        let (writer, feedback) = publisher.open_publisher("camera", None).await.unwrap();
+        let (writer, feedback) = publisher.open_publisher("camera", None, true).await.unwrap();
         let reader = subscriber.open_frame_reader().await.unwrap();
         Self { writer, feedback, reader }
     }
@@ -114,7 +114,10 @@ async fn an_edit_of_a_track_that_was_removed_and_added_again_is_marked() {
         {"op": "remove_track", "track": "host-00/camera"},
         {"op": "add_track", "track": "host-00/camera", "kind": "video", "bitrate_bps": 500_000},
     ]);
-    assert_eq!(cluster.post_body("changes", json!({"operations": operations})).await.0, 200);
+    let (status, reply) = cluster.post_body("changes", json!({"operations": operations})).await;
+    assert_eq!((status, &reply["code"]), (409, &json!("edits_in_force")));
+    let change = json!({"operations": operations, "end_edits": true});
+    assert_eq!(cluster.post_body("changes", change).await.0, 200);
     assert_eq!(cluster.get_json("edits").await["edits"][0]["track_removed"], true);
     assert_contains(&cluster.run_text(&["edit", "list"]), "host-00/camera (removed)");
 }

@@ -6,7 +6,6 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
 
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
@@ -59,129 +58,73 @@ async fn a_log_of_release_0_2_1_replays_to_the_state_that_release_had() {
     check_replayed_state("director-0.2.1").await;
 }
 
+/// The snapshot has the sessions `earlier` and `show` before a restore. The log has the joins that
+/// follow it, a spare, a detected rollback, a stop confirmation, a session that ended twice under a
+/// running host, and removals of edited tracks. Release 0.2.2 replayed the directory into `backup`.
 #[tokio::test]
-async fn a_restore_keeps_the_revocations_of_a_data_directory_that_was_moved_away() {
-    check_restored_revocations(|archive| archive.0.path().join("old"), "").await;
+async fn a_log_of_release_0_2_2_replays_to_the_state_that_release_had() {
+    check_replayed_state("director-0.2.2").await;
 }
 
 #[tokio::test]
 async fn a_restore_keeps_the_revocations_of_the_latest_backup_file() {
-    let other_machine = tempfile::tempdir().unwrap();
-    check_restored_revocations(|_| other_machine.path().into(), " --latest-backup-file=latest")
-        .await;
-}
-
-#[tokio::test]
-async fn a_new_replica_repeats_the_revocations_that_only_its_machine_holds() {
-    check_repeated_revocations(false).await;
-}
-
-#[tokio::test]
-async fn a_new_replica_that_restarts_before_its_group_forms_still_repeats_the_revocations() {
-    check_repeated_revocations(true).await;
-}
-
-async fn check_repeated_revocations(has_early_restart: bool) {
-    let (archive, other_machine) =
-        (Archive::extract("director-0.2.0").await, tempfile::tempdir().unwrap());
-    let director = archive.start_director("group.toml", "data").await;
-    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
-    assert_eq!(send_request(revocation).await.0, 204);
-    director.stop().await;
-    std::fs::rename(archive.0.path().join("data"), other_machine.path().join("old")).unwrap();
-    let ports = [(); 2].map(|()| reserve_port().unwrap());
-    let addresses = ports.each_ref().map(|port| port.address);
-    archive
-        .run_command(&format!(
-            "restore --backup-file=backup --group-file=new.toml --token-file=admin.token \
-             --data-directory=data --replica={},{}",
-            addresses[0], addresses[1]
-        ))
-        .await;
-    let machines = [(addresses[0], archive.0.path()), (addresses[1], other_machine.path())];
-    let start_replica = |(address, machine): (SocketAddr, &std::path::Path)| {
-        let mut command =
-            archive.build_command(&format!("--group-file=new.toml --listen={address}"));
-        let process = command.arg("--data-directory").arg(machine.join("data")).spawn().unwrap();
-        Director { process, address, token: archive.read_file("admin.token").trim().to_owned() }
-    };
-    if has_early_restart {
-        let director = start_replica(machines[1]);
-        wait_until(async || director.build_request(Method::GET, "/healthz").send().await.is_ok())
-            .await;
-        director.stop().await;
-    }
-    let [director, _other_director] = machines.map(start_replica);
-    wait_until(async || {
-        let Ok(reply) = director.build_request(Method::GET, "/v1/tokens").send().await else {
-            return false;
-        };
-        let text = reply.text().await.unwrap();
-        text.contains("earlier-crew") && !text.contains("show-crew")
-    })
-    .await;
-    let pending_file = other_machine.path().join("data/revocation-search.pending");
-    wait_until(async || !pending_file.exists()).await;
-}
-
-/// Release 0.1.3 wrote `backup`, and then revoked one of its two tokens.
-#[tokio::test]
-async fn a_restore_keeps_the_revocations_of_a_data_directory_of_release_0_1_3() {
-    let archive = Archive::extract("director-0.1.3-revocation").await;
-    // It has other tokens and a session of the same name.
-    let other_group = Archive::extract("director-0.1").await;
-    std::fs::rename(other_group.0.path().join("data"), archive.0.path().join("other")).unwrap();
-    for (directory, token_count) in [("data", 1), ("other", 2)] {
-        let director = archive.start_restored_director("backup", "new").await;
-        assert_eq!(director.count_tokens().await, token_count, "directory={directory}");
-        director.stop().await;
-        for name in [directory, "new"] {
-            std::fs::remove_dir_all(archive.0.path().join(name)).unwrap();
-        }
-        std::fs::remove_file(archive.0.path().join("new.toml")).unwrap();
-    }
-}
-
-#[tokio::test]
-async fn a_new_replica_logs_the_revocations_of_an_earlier_restore_of_the_same_backup() {
     let archive = Archive::extract("director-0.2.0").await;
-    std::fs::remove_dir_all(archive.0.path().join("data")).unwrap();
-    let director = archive.start_restored_director("backup", "data").await;
-    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
-    assert_eq!(send_request(revocation).await.0, 204);
+    let director = archive.start_director("group.toml", "data").await;
+    for path in ["/v1/tokens/show-crew", "/v1/sessions/earlier"] {
+        assert_eq!(send_request(director.build_request(Method::DELETE, path)).await.0, 204);
+    }
     director.stop().await;
-    check_logged_revocation(&archive, "show-crew").await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=latest")
+        .await;
+    let director =
+        archive.start_restored_director("backup --latest-backup-file=latest", "new").await;
+    assert_eq!(director.count_tokens().await, 0, "the restore has undone a revocation");
+    let manifest = director.build_request(Method::GET, "/v1/sessions/earlier/manifest");
+    assert_eq!(send_request(manifest).await.0, 200);
 }
 
 #[tokio::test]
-async fn a_new_replica_logs_the_revocations_of_a_release_that_recorded_none() {
-    check_logged_revocation(&Archive::extract("director-0.1.3-revocation").await, "revoked").await;
+async fn a_restored_token_works_only_once_an_administrator_has_confirmed_it() {
+    let archive = Archive::extract("director-0.1.3-revocation").await;
+    let director = archive.start_director("group.toml", "data").await;
+    let creation = director.build_request(Method::POST, "/v1/tokens");
+    let (_, reply) =
+        send_request(creation.json(&json!({"name": "intern", "role": "administrator"}))).await;
+    director.stop().await;
+    archive
+        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
+        .await;
+    let mut director = archive.start_restored_director("newer", "new").await;
+    director.token = reply["token"].as_str().unwrap().into();
+    for (method, path) in [(Method::GET, "/v1/sessions"), (Method::POST, "/v1/restore/confirm")] {
+        let (status, reply) = send_request(director.build_request(method, path)).await;
+        assert_eq!((status, &reply["code"]), (403, &json!("restore_unconfirmed")), "path={path}");
+    }
+
+    let group =
+        archive.read_file("new.toml").replace("127.0.0.1:7400", &director.address.to_string());
+    std::fs::write(archive.0.path().join("operator.toml"), group).unwrap();
+    let arguments = "confirm-restore --group-file=operator.toml --token-file=admin.token";
+    let output = archive.build_command(arguments).output().await.unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stdout).contains("intern"));
+    assert_eq!(send_request(director.build_request(Method::GET, "/v1/sessions")).await.0, 403);
+    archive.run_command(&format!("{arguments} --yes")).await;
+    assert_eq!(send_request(director.build_request(Method::GET, "/v1/sessions")).await.0, 200);
 }
 
-/// Restores `backup` while only the second replica's machine has `data`, which lacks `token_name`.
-async fn check_logged_revocation(archive: &Archive, token_name: &str) {
-    let other_machine = tempfile::tempdir().unwrap();
-    std::fs::rename(archive.0.path().join("data"), other_machine.path().join("old")).unwrap();
-    let ports = [(); 2].map(|()| reserve_port().unwrap());
-    let [first, second] = ports.each_ref().map(|port| port.address);
-    archive
-        .run_command(&format!(
-            "restore --backup-file=backup --group-file=new.toml --token-file=admin.token \
-             --data-directory=data --replica={first},{second}"
-        ))
-        .await;
-    let machines = [(first, archive.0.path()), (second, other_machine.path())];
-    let [director, _other_director] = machines.map(|(address, machine)| {
-        let mut command =
-            archive.build_command(&format!("--group-file=new.toml --listen={address}"));
-        command.stderr(std::fs::File::create(machine.join("log")).unwrap());
-        let process = command.arg("--data-directory").arg(machine.join("data")).spawn().unwrap();
-        Director { process, address, token: archive.read_file("admin.token").trim().to_owned() }
-    });
-    let expected = format!("unless it was a drill, revoke token={token_name:?}\n");
-    let log_file = other_machine.path().join("log");
-    wait_until(async || std::fs::read_to_string(&log_file).unwrap().contains(&expected)).await;
-    assert_eq!(director.count_tokens().await, 2, "a possible drill has revoked a token");
+#[tokio::test]
+async fn a_replica_compacts_a_log_of_an_earlier_release() {
+    let archive = Archive::extract("director-0.2.2").await;
+    let read_snapshot = || std::fs::read(archive.0.path().join("data/snapshot.redb")).unwrap();
+    // The host joined the session after the stored snapshot.
+    let has_late_host = || read_snapshot().windows(11).any(|bytes| bytes == b"sora/camera");
+    assert!(!has_late_host());
+    let director = archive.start_director("group.toml", "data").await;
+    wait_until(async || has_late_host()).await;
+    director.stop().await;
+    let director = archive.start_director("group.toml", "data").await;
+    director.check_replies(archive.read_expected_replies()).await;
 }
 
 #[tokio::test]
@@ -208,84 +151,6 @@ async fn a_backup_replaces_only_a_backup_or_an_empty_file() {
         std::fs::write(&path, contents).unwrap();
         archive.run_command(arguments).await;
         assert!(archive.read_backup("output") == archive.read_backup("backup"));
-    }
-}
-
-#[tokio::test]
-async fn a_restore_takes_no_credentials_from_the_restore_of_an_older_backup() {
-    let archive = Archive::extract("director-0.2.0").await;
-    let director = archive.start_director("group.toml", "data").await;
-    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
-    assert_eq!(send_request(revocation).await.0, 204);
-    director.stop().await;
-    archive
-        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
-        .await;
-    std::fs::remove_dir_all(archive.0.path().join("data")).unwrap();
-    // The second restore of `newer` descends from the first, which has revoked the last token.
-    for (name, backup, token_count) in [("a", "backup", 2), ("b", "newer", 1), ("c", "newer", 0)] {
-        let director = archive.start_restored_director(backup, name).await;
-        assert_eq!(director.count_tokens().await, token_count, "name={name}");
-        if name == "b" {
-            send_request(director.build_request(Method::DELETE, "/v1/tokens/earlier-crew")).await;
-        }
-        director.stop().await;
-    }
-}
-
-/// Revokes a token in a restore of `backup`, then restores a newer backup of the original group.
-/// Returns the output of that command.
-async fn restore_beside_a_later_group(archive: &Archive) -> String {
-    let director = archive.start_director("group.toml", "data").await;
-    let revocation = director.build_request(Method::DELETE, "/v1/tokens/show-crew");
-    assert_eq!(send_request(revocation).await.0, 204);
-    director.stop().await;
-    archive
-        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
-        .await;
-    let director = archive.start_restored_director("backup", "second").await;
-    let revocation = director.build_request(Method::DELETE, "/v1/tokens/earlier-crew");
-    assert_eq!(send_request(revocation).await.0, 204);
-    director.stop().await;
-    let arguments = "restore --backup-file=newer --group-file=third.toml --token-file=admin.token \
-        --data-directory=third --replica=127.0.0.1:7400";
-    let mut command = archive.build_command(arguments);
-    let output = command.stdout(std::process::Stdio::piped()).output().await.unwrap();
-    assert!(output.status.success(), "output={output:?}");
-    String::from_utf8(output.stdout).unwrap()
-}
-
-#[tokio::test]
-async fn a_restore_keeps_the_revocations_of_an_earlier_restore_of_an_older_backup() {
-    let archive = Archive::extract("director-0.2.0").await;
-    let output = restore_beside_a_later_group(&archive).await;
-    assert!(output.contains("second may be a drill"), "output={output}");
-    assert_eq!(output.matches("may be a drill").count(), 1, "output={output}");
-    assert!(output.contains(r#"Revoked token="earlier-crew""#), "output={output}");
-    let director = archive.start_director("third.toml", "third").await;
-    assert_eq!(director.count_tokens().await, 0, "a revoked token is valid again");
-}
-
-#[tokio::test]
-async fn the_restore_of_an_older_backup_does_not_hide_the_original_data_directory() {
-    let archive = Archive::extract("director-0.2.0").await;
-    let director = archive.start_director("group.toml", "data").await;
-    let creation =
-        director.build_request(Method::POST, "/v1/sessions").json(&json!({"name": "new"}));
-    assert_eq!(send_request(creation).await.0, 201);
-    let token = json!({"name": "new-crew", "role": "crew", "session": "new"});
-    assert_eq!(
-        send_request(director.build_request(Method::POST, "/v1/tokens").json(&token)).await.0,
-        201
-    );
-    director.stop().await;
-    archive
-        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=newer")
-        .await;
-    for (backup, token_count) in [("backup", 2), ("newer", 3)] {
-        let director = archive.start_restored_director(backup, &format!("{backup}-data")).await;
-        assert_eq!(director.count_tokens().await, token_count, "backup={backup}");
-        director.stop().await;
     }
 }
 
@@ -324,32 +189,6 @@ async fn a_restore_that_cannot_sync_its_group_file_can_be_repeated() {
     archive.run_command(arguments).await;
 }
 
-/// Revokes a token and ends a session after the backup, moves the data directory, and restores.
-async fn check_restored_revocations(get_old_parent: impl Fn(&Archive) -> PathBuf, options: &str) {
-    let archive = Archive::extract("director-0.2.0").await;
-    let director = archive.start_director("group.toml", "data").await;
-    for path in ["/v1/tokens/show-crew", "/v1/sessions/earlier"] {
-        assert_eq!(send_request(director.build_request(Method::DELETE, path)).await.0, 204);
-    }
-    director.stop().await;
-    archive
-        .run_command("backup --group-file=group.toml --data-directory=data --backup-file=latest")
-        .await;
-    std::fs::create_dir_all(get_old_parent(&archive)).unwrap();
-    std::fs::rename(archive.0.path().join("data"), get_old_parent(&archive).join("data")).unwrap();
-    archive
-        .run_command(&format!(
-            "restore --backup-file=backup --group-file=new.toml --token-file=admin.token \
-             --data-directory=data --replica=127.0.0.1:7400{options}"
-        ))
-        .await;
-    let director = archive.start_director("new.toml", "data").await;
-    let read_route = async |path| send_request(director.build_request(Method::GET, path)).await;
-    let tokens = read_route("/v1/tokens").await.1;
-    assert_eq!(tokens["tokens"], json!([]), "the restore has undone a revocation");
-    assert_eq!(read_route("/v1/sessions/earlier/manifest").await.0, 200);
-}
-
 async fn check_replayed_state(name: &str) {
     let archive = Archive::extract(name).await;
     archive
@@ -361,7 +200,8 @@ async fn check_replayed_state(name: &str) {
     assert_eq!(expected.len(), 7);
     let director = archive.start_director("group.toml", "data").await;
     director.check_retries(&archive).await;
-    director.check_replies(expected).await;
+    director.check_replies(expected.clone()).await;
+    check_restored_backups(&archive, expected).await;
 }
 
 async fn check_archive(name: &str) {
@@ -380,12 +220,15 @@ async fn check_oversized_archive(name: &str) {
     archive
         .run_command("backup --group-file=group.toml --data-directory=data --backup-file=offline")
         .await;
-    let mut expected = archive.read_expected_replies();
+    let expected = archive.read_expected_replies();
     assert_eq!(expected.len(), 8);
     let director = archive.start_director("group.toml", "data").await;
     director.check_retries(&archive).await;
     director.check_replies(expected.clone()).await;
+    check_restored_backups(&archive, expected).await;
+}
 
+async fn check_restored_backups(archive: &Archive, mut expected: BTreeMap<String, Value>) {
     // A restore advances versions and revisions, and appends an entry to the history.
     expected.remove("/v1/sessions");
     expected.values_mut().for_each(|body| _ = body.as_object_mut().unwrap().remove("version"));
@@ -458,11 +301,7 @@ impl Archive {
             address,
             token: self.read_file("admin.token").trim().to_owned(),
         };
-        // From release 0.2.0 on, a group of one notices that the archive holds a copy.
-        let mut trust_disk =
-            self.build_command(&format!("trust-disk --group-file={group_file} {address}"));
         wait_until(async || {
-            trust_disk.output().await.unwrap();
             let reply = director.build_request(Method::GET, "/readyz").send().await;
             reply.is_ok_and(|reply| reply.status() == 200)
         })
@@ -506,7 +345,10 @@ impl Director {
             let (status, reply) = send_request(request).await;
             assert_eq!(status, retry["status"], "key={key} reply={reply}");
             for (field, value) in retry["reply"].as_object().unwrap() {
-                assert_eq!(&reply[field], value, "key={key}");
+                // A later release may append advice to a refusal.
+                let actual = reply[field].as_str().and_then(|text| text.split_once("; clear them"));
+                let actual = actual.map_or_else(|| reply[field].clone(), |(text, _)| text.into());
+                assert_eq!(&actual, value, "key={key}");
             }
         }
     }

@@ -40,7 +40,7 @@ fn hosts_measure_their_emulated_uplinks_beside_their_broadcasts() {
         .unwrap();
     let output = run_command(directory.path(), "lab run scenario.toml --hosts 3 --json");
     let metrics = serde_json::from_str::<Report>(&output).unwrap().metrics;
-    // 40% of the uplink. A host whose trains bypass the emulator finds more than 100 Mbps.
-    assert!(metrics.mean_measured_limit_mbps.unwrap() < 5.0, "{metrics:?}");
+    // A host whose probes bypass the emulator finds 40 Mbps.
+    assert!(metrics.mean_measured_limit_mbps.unwrap() < 10.0, "{metrics:?}");
     assert!(metrics.broadcast_rate_share.is_some());
 }

@@ -6,6 +6,7 @@ mod engine;
 mod fleet;
 mod launcher;
 mod machine;
+mod pictures;
 mod rejections;
 
 use std::path::Path;

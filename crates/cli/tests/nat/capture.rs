@@ -16,6 +16,7 @@ pub struct Packet {
     pub destination: IpAddr,
     pub is_udp: bool,
     pub is_stun: bool,
+    pub bytes: Vec<u8>,
 }
 
 impl Packet {
@@ -44,7 +45,8 @@ impl Capture {
                 let (source, destination) = (parse_ip(12), parse_ip(16));
                 let is_udp = bytes[9] == UDP_PROTOCOL;
                 let is_stun = is_udp && length >= 36 && bytes[32..36] == STUN_MAGIC_COOKIE;
-                let packet = Packet { source, destination, is_udp, is_stun };
+                let packet =
+                    Packet { source, destination, is_udp, is_stun, bytes: bytes[..length].into() };
                 if bytes[0] == 0x45 && sender.send(packet).is_err() {
                     return;
                 }

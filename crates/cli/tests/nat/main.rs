@@ -4,6 +4,7 @@
 mod broadcast;
 mod capture;
 mod check;
+mod encryption;
 mod home;
 mod media;
 mod namespace;

@@ -11,6 +11,8 @@ use crate::show::Show;
 const FRAME_INTERVAL: Duration = Duration::from_millis(20);
 /// 1.4 Mbps in several full datagrams per frame.
 pub const CAMERA_FRAME_BYTES: usize = 3500;
+/// Each payload repeats it. No program but the test contains it.
+pub const PAYLOAD_MARKER: &[u8] = b"unreleased video 7f3a";
 const CONSECUTIVE_FRAME_COUNT: usize = 25;
 
 async fn wait_until_joined(show: &Show, name: &str) {
@@ -22,12 +24,14 @@ async fn wait_until_joined(show: &Show, name: &str) {
 pub async fn start_camera(show: &Show, name: &str, frame_bytes: usize) {
     wait_until_joined(show, name).await;
     let _guard = enter_namespace(name);
-    let (mut writer, _) = show.create_host_client().open_publisher("camera", None).await.unwrap();
+    let (mut writer, _) =
+        show.create_host_client().open_publisher("camera", None, true).await.unwrap();
     tokio::spawn(async move {
         let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
         let mut interval = tokio::time::interval(FRAME_INTERVAL);
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
-        while writer.write_frame(metadata, &vec![0; frame_bytes]).await.is_ok() {
+        let payload = Vec::from_iter(PAYLOAD_MARKER.iter().copied().cycle().take(frame_bytes));
+        while writer.write_frame(metadata, &payload).await.is_ok() {
             interval.tick().await;
         }
     });

@@ -42,7 +42,8 @@ pub fn run_isolated(test: impl AsyncFnOnce()) {
         return writeln!(std::io::stderr().lock(), "SKIPPED {name}: {reason}").unwrap();
     }
     let mut command = build_isolated_command();
-    command.arg(std::env::current_exe().unwrap()).args([&name, "--exact", "--nocapture"]);
+    command.arg(std::env::current_exe().unwrap());
+    command.args([&name, "--exact", "--nocapture", "--include-ignored"]);
     let output = command.output().unwrap();
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     println!("{text}");

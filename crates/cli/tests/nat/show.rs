@@ -71,22 +71,36 @@ impl Show {
     }
 
     fn spawn_node(&mut self, name: &'static str, arguments: &str) {
+        self.spawn_command(name, self.build_command(arguments));
+    }
+
+    fn spawn_command(&mut self, name: &'static str, mut command: Command) {
         let log = File::create(self.directory.path().join(format!("{name}.log"))).unwrap();
-        let process = self.build_command(arguments).stderr(log).spawn().unwrap();
+        let process = command.stderr(log).spawn().unwrap();
         self.processes.insert(name, process);
     }
 
     pub fn start_host(&mut self, name: &'static str, options: &str) {
         let _guard = enter_namespace(name);
         let files = format!("--invitation-file {name}.txt --key-file {name}.key");
-        self.spawn_node(name, &format!("host {files} {options}"));
+        let host = self.build_command(&format!("host {files} {options}"));
+        // The host reads the counters of its namespace's interfaces from /sys.
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", r#"mount -t sysfs none /sys; exec "$0" "$@""#]);
+        command.arg(host.get_program()).args(host.get_args()).current_dir(self.directory.path());
+        command.envs(host.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        self.spawn_command(name, command);
     }
 
-    /// Gives every host an uplink limit, which skips the measurement.
+    /// Gives every host an uplink limit, so that it sends no probes.
     pub fn start_all_hosts(&mut self) {
         for name in Vec::from_iter(self.homes.keys().copied()) {
             self.start_host(name, "--uplink-limit 25Mbps");
         }
+    }
+
+    pub fn get_pid(&self, name: &str) -> u32 {
+        self.processes[name].id()
     }
 
     pub fn kill_node(&mut self, name: &str) {

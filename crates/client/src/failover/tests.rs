@@ -17,6 +17,35 @@ async fn timeout_lists_the_last_failure_of_each_replica() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn requests_start_at_the_nearest_replicas_that_serve() {
+    let urls = (0..5).map(|index| format!("http://replica:{index}").parse().unwrap());
+    let replicas = Arc::new(ReplicaSet::new(urls.collect()));
+    let list_ports = async |round_trips_ms: [Option<u64>; 5]| {
+        let probe = |url: &Url| {
+            let round_trip_ms = round_trips_ms[usize::from(url.port().unwrap())];
+            async move {
+                sleep(Duration::from_millis(round_trip_ms?)).await;
+                Some(())
+            }
+        };
+        replicas.prefer_near_replicas(probe).await;
+        let mut ports = Vec::new();
+        for affinity in 0..3 {
+            let attempt = async |url: &Url| Ok(url.port().unwrap());
+            ports.push(replicas.run_attempts(HEDGE_DELAY, affinity, 0, attempt).await.unwrap());
+        }
+        sleep(PROBE_INTERVAL).await;
+        ports
+    };
+    let without_fourth = [Some(100), Some(38), Some(35), None, Some(60_000)];
+    let with_fourth = [Some(100), Some(38), Some(35), Some(2), Some(60_000)];
+    assert_eq!(list_ports(without_fourth).await, [1, 2, 1]);
+    assert_eq!(list_ports(with_fourth).await, [1, 2, 1]);
+    assert_eq!(list_ports([None; 5]).await, [3, 3, 3]);
+    assert_eq!(list_ports([None; 5]).await, [3, 3, 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_body_is_uploaded_once_and_still_passes_a_silent_minority() {
     for (silent_count, expected_attempt_count) in [(0, 1), (2, 3)] {
         let urls = (0..5).map(|index| format!("http://replica:{index}").parse().unwrap());

@@ -42,6 +42,8 @@ pub(super) struct HostChannel {
     held_pictures: Option<(Vec<(TrackId, SessionTimestamp)>, SessionTimestamp)>,
     /// The latest `DirectorMessage::EarlierTimestamp`.
     earlier_timestamp: Option<SessionTimestamp>,
+    /// That of the latest `DirectorMessage::IncidentsSaved`.
+    incident_sequence: u64,
     pub is_closed: bool,
 }
 
@@ -92,6 +94,7 @@ impl HostChannel {
             renewals: RenewalSender::default(),
             held_pictures: None,
             earlier_timestamp: None,
+            incident_sequence: 0,
             is_closed: true,
         }
     }
@@ -209,7 +212,7 @@ impl HostChannel {
         match member.status {
             // A host that has left closes the connection itself.
             MemberStatus::Up | MemberStatus::Down | MemberStatus::Left => Ok(session),
-            MemberStatus::Expired => Err(Rejection::Expired),
+            MemberStatus::Expired => Err(session.create_expiry_rejection()),
             MemberStatus::Revoked => Err(Rejection::Removed),
         }
     }
@@ -265,6 +268,12 @@ impl HostChannel {
         {
             self.earlier_timestamp = Some(timestamp);
             return Some(DirectorMessage::EarlierTimestamp(timestamp));
+        }
+        // Nothing wakes the connection for this. It follows the next pong.
+        let through = session.incidents.get_saved_sequence(self.host, self.incarnation);
+        if through > self.incident_sequence {
+            self.incident_sequence = through;
+            return Some(DirectorMessage::IncidentsSaved { through });
         }
         if let Some((pictures, now)) = self.held_pictures.take() {
             let max_count = MAX_HELD_PICTURE_EDITS / pictures.len().max(1);

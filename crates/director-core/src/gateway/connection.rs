@@ -32,6 +32,7 @@ impl HostConnection {
         timestamp: SessionTimestamp,
     ) -> Result<Self, Rejection> {
         let (session, host) = authenticate_hello(state, hello, timestamp)?;
+        state.check_invitation(&hello.invitation.compute_hash())?;
         let channel = HostChannel::open(session, host, &hello.intent, timestamp)?;
         let incarnation = channel.incarnation;
         Ok(Self { session: session.id, host, incarnation, channel, proxied: BTreeMap::new() })

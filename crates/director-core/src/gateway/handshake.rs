@@ -1,7 +1,7 @@
 //! Authenticates a `Hello` and finds the incarnation that it joins or resumes.
 
 use trackmesh_protocol::control::{
-    Checkpoint, Hello, HelloIntent, MAX_EXITED_PROCESSES, Rejection, RetainedState,
+    CONTROL_VERSION, Checkpoint, Hello, HelloIntent, MAX_EXITED_PROCESSES, Rejection, RetainedState,
 };
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::time::SessionTimestamp;
@@ -29,7 +29,8 @@ pub fn prepare_hello(
                 return Ok(None);
             }
             // A claim without a proof ends only the incarnation of the host that makes it.
-            let checkpoint = find_proven_checkpoint(session, hello).ok_or(Rejection::Expired)?;
+            let checkpoint =
+                find_proven_checkpoint(session, hello).ok_or(session.create_expiry_rejection())?;
             let session = session.id;
             return Ok(Some(Action::StartEpoch {
                 session,
@@ -39,6 +40,7 @@ pub fn prepare_hello(
             }));
         }
     };
+    state.check_invitation(&hello.invitation.compute_hash())?;
     let exited_count = hello.process_history.exited_ids.len();
     validate_range("addresses.length", addresses.len(), 0..=MAX_ADDRESSES_PER_HOST)
         .and_then(|()| validate_range("exited_ids.length", exited_count, 0..=MAX_EXITED_PROCESSES))
@@ -60,6 +62,7 @@ pub fn prepare_hello(
         nonce,
         instance: Some(instance),
         addresses: addresses.clone(),
+        control_version: CONTROL_VERSION,
         started_at: hello.started_at,
         process_history: hello.process_history.clone(),
         retained: retained
@@ -113,8 +116,9 @@ pub(super) fn resolve_incarnation(
         }
         (HelloIntent::Resume(checkpoint), member) if session.is_of_earlier_epoch(checkpoint) => {
             let successor = member.filter(|member| member.status.is_joined());
-            Err(successor
-                .map_or(Rejection::Expired, |member| Rejection::Fenced(member.peer.incarnation)))
+            Err(successor.map_or(session.create_expiry_rejection(), |member| {
+                Rejection::Fenced(member.peer.incarnation)
+            }))
         }
         (HelloIntent::Resume(checkpoint), _)
             if !session.is_behind_host(

@@ -1,5 +1,5 @@
-//! Gives a host the sealed renewal of each peer that was renewed, or got a subscriber or a track, while
-//! it was down.
+//! Gives a host the sealed renewal of each peer that was renewed, or got a subscriber, a track or a
+//! new publisher, while it was down.
 //!
 //! Such a peer can publish again only once it knows its next incarnation and the verdicts of its
 //! edits, and it may return while no director runs.
@@ -14,18 +14,30 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::visibility::{build_snapshot, list_edits, list_tracks};
-use crate::{MemberStatus, Session};
+use crate::{Member, MemberStatus, Session};
 
 /// A host that is declared down within this time of the addition of a track may lack that track.
 const MAX_DETECTION_DELAY_US: u64 = 5_000_000;
+
+/// A peer's renewal is sent again when one of these changes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct SentRenewal {
+    ended: Incarnation,
+    /// Whether all its edits had a verdict.
+    is_settled: bool,
+    newest_route: Option<RouteId>,
+    needs_snapshot: bool,
+    /// The latest join of a host whose key it may lack.
+    missed_join: Option<SessionTimestamp>,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct RenewalSender {
     /// The latest revision for which no renewal is due.
     checked_revision: u64,
-    /// For each peer, the ended incarnation that was sent, whether all its edits had a verdict, and
-    /// its newest route.
-    sent: BTreeMap<HostId, (Incarnation, bool, Option<RouteId>)>,
+    sent: BTreeMap<HostId, SentRenewal>,
+    /// When each peer that is down was first seen so.
+    down_since: BTreeMap<HostId, SessionTimestamp>,
     /// `Manifest::next_track_id` at the previous poll.
     next_track_id: Option<TrackId>,
     /// The publishers that may lack one of their tracks, each with the time of its addition.
@@ -38,6 +50,9 @@ impl RenewalSender {
             return None;
         }
         self.sent.retain(|peer, _| session.members.contains_key(peer));
+        self.down_since.retain(|peer, _| {
+            session.members.get(peer).is_some_and(|member| member.status == MemberStatus::Down)
+        });
         self.record_track_additions(session);
         for (&peer, member) in session.members.iter() {
             let ended = member.get_ended_incarnation();
@@ -47,16 +62,22 @@ impl RenewalSender {
             }
             let needs_snapshot = self.track_additions.contains_key(&peer);
             let routes = list_extended_routes(session, peer, needs_snapshot);
+            let down_since = *self.down_since.entry(peer).or_insert(session.updated_at);
+            let missed_join = (iter_counterparts(session, peer).map(|(_, it)| it.joined_at).max())
+                .filter(|time| down_since.0.saturating_sub(time.0) < MAX_DETECTION_DELAY_US);
             // An envelope whose subscribers have been removed again must be replaced.
             if !member.is_publisher_unavailable
                 && routes.is_empty()
                 && !needs_snapshot
+                && missed_join.is_none()
                 && !self.sent.contains_key(&peer)
             {
                 continue;
             }
             let is_settled = session.edits.list_pending().all(|record| record.publisher != peer);
-            let state = (ended, is_settled, routes.iter().map(|route| route.id).max());
+            let newest_route = routes.iter().map(|route| route.id).max();
+            let state =
+                SentRenewal { ended, is_settled, newest_route, needs_snapshot, missed_join };
             if self.sent.insert(peer, state) != Some(state)
                 && let Some(envelope) = seal_renewal(session, peer, ended, routes, needs_snapshot)
             {
@@ -78,6 +99,17 @@ impl RenewalSender {
             self.track_additions.extend(tracks.map(|(_, track)| (track.publisher, now)));
         }
     }
+}
+
+/// Iterates over the joined hosts that read a track of `host`, or whose track it reads.
+fn iter_counterparts(session: &Session, host: HostId) -> impl Iterator<Item = (HostId, &Member)> {
+    let hosts = session.manifest.tracks.values().flat_map(move |track| {
+        let subscribers = (track.publisher == host).then(|| track.subscriptions.keys());
+        let publisher = track.subscriptions.contains_key(&host).then_some(&track.publisher);
+        subscribers.into_iter().flatten().chain(publisher)
+    });
+    let members = hosts.filter_map(|id| Some((*id, session.members.get(id)?)));
+    members.filter(|(_, member)| member.status.is_joined())
 }
 
 /// Lists the current routes of `publisher`, which is down, if it may lack a track, or if one route has
@@ -132,8 +164,18 @@ fn seal_renewal(
     let is_renewed = session.members[&host].is_publisher_unavailable;
     let start_ids = session.list_start_ids();
     let snapshot = needs_snapshot.then(|| build_signed_snapshot(session, host)).flatten();
-    let mut renewal =
-        Renewal { is_renewed, ended_incarnation, tracks, edits, routes, start_ids, snapshot };
+    let mut renewal = Renewal {
+        is_renewed,
+        ended_incarnation,
+        tracks,
+        edits,
+        routes,
+        public_keys: iter_counterparts(session, host)
+            .map(|(id, it)| (id, it.peer.public_key))
+            .collect(),
+        start_ids,
+        snapshot,
+    };
     seal_envelope(&renewal)
         .or_else(|| renewal.snapshot.take().and_then(|_| seal_envelope(&renewal)))
         .or_else(|| seal_envelope(&Renewal { routes: Vec::new(), ..renewal }))

@@ -126,9 +126,13 @@ fn revocation_disconnects_the_host_from_directors_and_peers() {
         peer: None,
         ended_incarnation: Incarnation(1),
     };
+    let messages = replica.drain_messages(&mut other);
+    assert!(
+        matches!(&messages[0], Update { revision: 5, update: actual, .. } if *actual == update)
+    );
     let (timestamp, proof) = (replica.timestamp, replica.create_checkpoint(1).proof);
-    let expected = Update { revision: 5, timestamp, update, proof };
-    assert_eq!(replica.drain_messages(&mut other), [expected]);
+    let update = SessionUpdate::EditsChanged(Vec::new());
+    assert_eq!(messages[1..], [Update { revision: 6, timestamp, update, proof }]);
     assert!(replica.connect_host(&create_join(0, 2)).is_err());
 }
 
@@ -224,8 +228,12 @@ fn a_private_host_learns_that_an_incarnation_ended_but_no_address() {
     let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
     replica.drain_messages(&mut connection);
     replica.connect_host(&create_join(0, 2)).unwrap();
-    let expected =
-        SessionUpdate::HiddenPeerChanged { host: HostId(0), ended_incarnation: Incarnation(1) };
+    let public_key = create_join(0, 2).public_key;
+    let expected = SessionUpdate::HiddenPeerChanged {
+        host: HostId(0),
+        public_key,
+        ended_incarnation: Incarnation(1),
+    };
     let messages = replica.drain_messages(&mut connection);
     assert!(
         matches!(&messages[..], [Update { update, .. }] if *update == expected),
@@ -242,7 +250,8 @@ fn a_private_host_learns_which_other_hosts_have_joined() {
     let mut connection = replica.connect_host(&create_join(2, 1)).unwrap();
     let messages = replica.drain_messages(&mut connection);
     let Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
-    assert_eq!((&snapshot.hidden_peers[..], snapshot.peers.len()), (&[HostId(0)][..], 1));
+    assert_eq!(snapshot.hidden_peers, [(HostId(0), create_join(0, 1).public_key)].into());
+    assert_eq!(snapshot.peers.len(), 1);
     let action = Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h0".into() };
     replica.apply_action(action).unwrap();
     let messages = replica.drain_messages(&mut connection);
@@ -285,26 +294,33 @@ fn a_subscriber_gets_the_edits_in_force_that_follow_its_held_picture() {
     replica.change_manifest(json!([{"op": "unsubscribe", "host": "h2", "track": "h0/video"}]));
     let mut connections =
         [0, 1, 2].map(|index| replica.connect_host(&create_join(index, 1)).unwrap());
-    let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    let mask = EditOperation::Mask(trackmesh_protocol::layout::Region::default());
+    let edit = replica.submit_edit(None, "h0/video", mask).unwrap();
     let target = edit.target.unwrap();
-    let mut count_edits = |replica: &Replica, host_index: usize, age_us: u64| {
+    let mut list_operations = |replica: &Replica, host_index: usize, age_us: u64| {
         let connection = &mut connections[host_index];
         let timestamp = trackmesh_protocol::time::SessionTimestamp(target.0 - age_us);
         let message = HostMessage::HeldPictures(vec![(edit.track, timestamp)]);
         connection.handle_message(Some(replica.get_session()), message, replica.timestamp);
         replica.drain_messages(connection).into_iter().find_map(|message| match message {
-            HeldPictureEdits(edits) => Some(edits.len()),
+            HeldPictureEdits(edits) => {
+                Some(Vec::from_iter(edits.iter().map(|it| it.edit.operation)))
+            }
             _ => None,
         })
     };
-    assert_eq!(count_edits(&replica, 1, 1), Some(0), "the edit is pending");
+    assert_eq!(list_operations(&replica, 1, 1), Some(vec![mask]), "the edit is pending");
     let verdict = Verdict::Accepted { target };
     let action =
         Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict, witnesses: vec![] };
     replica.apply_action(action).unwrap();
-    assert_eq!(count_edits(&replica, 1, 1), Some(1));
-    assert_eq!(count_edits(&replica, 1, 0), Some(0), "the picture has the edit");
-    assert_eq!(count_edits(&replica, 2, 1), Some(0), "the host does not subscribe");
+    assert_eq!(list_operations(&replica, 1, 1), Some(vec![mask]));
+    assert_eq!(list_operations(&replica, 1, 0), Some(vec![]), "the picture has the edit");
+    assert_eq!(
+        list_operations(&replica, 2, 1),
+        Some(vec![EditOperation::Blank]),
+        "a host that does not subscribe learns no region"
+    );
 }
 
 #[test]
@@ -358,4 +374,30 @@ fn a_held_picture_gets_every_edit_whose_target_has_passed() {
     let Some(HeldPictureEdits(held)) = messages.last() else { panic!("messages={messages:?}") };
     assert!(edits.iter().all(|edit| held.iter().any(|held| held.edit.id == edit.id)));
     assert_eq!(held.len(), 12 + 8);
+}
+
+#[test]
+fn a_host_of_another_release_is_recorded_until_it_joins() {
+    let mut replica = Replica::new(2);
+    let hello = create_join(0, 1);
+    let report = |replica: &Replica, hash| {
+        crate::Action::report_release(&replica.state, SESSION_NAME, hash, "before 0.3.0")
+    };
+    let hash = hello.invitation.compute_hash();
+    let mut join =
+        crate::prepare_hello(&replica.state, &hello, replica.timestamp).unwrap().unwrap();
+    let crate::Action::Join { control_version, .. } = &mut join else { unreachable!() };
+    *control_version = 0;
+    replica.apply_action(join).unwrap();
+    assert_eq!(report(&replica, hello.key_proof.compute_hash()), None);
+
+    replica.apply_action(report(&replica, hash).unwrap()).unwrap();
+    assert_eq!(replica.get_session().get_other_release(HostId(0)), Some("before 0.3.0"));
+    assert_eq!(report(&replica, hash), None);
+    let blank = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    assert!(matches!(blank.verdict, Verdict::Refused(_)), "blank={blank:?}");
+
+    replica.connect_host(&create_join(0, 2)).unwrap();
+    assert_eq!(replica.get_session().get_other_release(HostId(0)), None);
+    assert_eq!(report(&replica, hash), None);
 }

@@ -16,10 +16,11 @@ pub(super) fn select_update(
         return None;
     }
     Some(match logged.update {
-        SessionUpdate::PeerChanged { host: other, peer: Some(_), ended_incarnation }
+        SessionUpdate::PeerChanged { host: other, peer: Some(ref peer), ended_incarnation }
             if !may_see_peer(session, host, other) =>
         {
-            SessionUpdate::HiddenPeerChanged { host: other, ended_incarnation }
+            let public_key = peer.public_key;
+            SessionUpdate::HiddenPeerChanged { host: other, public_key, ended_incarnation }
         }
         _ => logged.update.clone(),
     })
@@ -37,13 +38,13 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
         .partition(|(id, _)| may_see_peer(session, host, **id));
     let routes = session.plan.streams.values().map(|routes| &routes.current);
     HostSnapshot {
-        has_running_predecessor: session.has_running_predecessor(host),
+        hidden_until: session.hidden_until.get(&host).cloned().unwrap_or_default(),
         revision: session.revision,
         timestamp: session.updated_at,
         proof: Default::default(),
         manifest: session.manifest.clone(),
         peers: peers.into_iter().map(|(id, member)| (*id, member.peer.clone())).collect(),
-        hidden_peers: hidden_peers.into_iter().map(|(id, _)| *id).collect(),
+        hidden_peers: hidden_peers.into_iter().map(|(id, it)| (*id, it.peer.public_key)).collect(),
         ended_incarnations: (session.members.iter())
             .map(|(id, member)| (*id, member.get_ended_incarnation()))
             .collect(),

@@ -262,7 +262,7 @@ impl PendingEdit {
             self.query_at = now + interval.clamp(MIN_QUERY_INTERVAL, MAX_QUERY_INTERVAL);
         }
         let edit = record.edit;
-        let min_target = self.min_target.max(compute_earliest_target(session, hosts, record));
+        let min_target = self.min_target.max(compute_earliest_target(hosts, record));
         let hosts = self.list_outstanding_hosts(now, session, hosts, record);
         if hosts.is_empty() && self.orphaned_revision.is_some() {
             let have_all_answered = session.manifest.hosts.iter().all(|(id, host)| {
@@ -325,9 +325,7 @@ impl PendingEdit {
     ) -> Option<Verdict> {
         let Verdict::Accepted { target } = decision else { return Some(decision) };
         let exposures = session.list_exposures(record.publisher, record.edit.incarnation, target);
-        // A process that stopped while the edit was pending may have shown its target to local readers.
-        let has_stopped_in_time = |time| time < target || time <= record.submitted_at;
-        if exposures.iter().all(|exposure| exposure.stopped_at.is_some_and(has_stopped_in_time)) {
+        if exposures.iter().all(|exposure| exposure.is_decider) {
             return Some(decision);
         }
         let mut awaited =
@@ -377,29 +375,23 @@ fn list_ambiguous_witnesses(session: &Session, record: &EditRecord) -> Vec<HostI
 
 /// Returns the earliest target that the publisher may have chosen for a next-frame edit. It may have
 /// applied the edit before it was cut off, so a later target would make that an early application.
-fn compute_earliest_target(
-    session: &Session,
-    hosts: &HostTrackers,
-    record: &EditRecord,
-) -> SessionTimestamp {
+fn compute_earliest_target(hosts: &HostTrackers, record: &EditRecord) -> SessionTimestamp {
     let publisher =
         hosts.get(&record.publisher).filter(|host| host.incarnation <= record.edit.incarnation);
     let measurement = publisher.and_then(|host| host.measurement.as_ref());
     let lead_us = measurement.map_or(-MAX_CLOCK_LAG_US, |measurement| measurement.clock_lead_us);
-    let get_operation = |id| session.edits.get(id).map(|record| record.edit.operation);
-    let max_age = if record.edit.operation.is_revealing(get_operation) {
-        Duration::ZERO
-    } else {
-        DELIVERY_DEADLINE
-    };
     let offset_us =
-        lead_us.clamp(-MAX_CLOCK_LAG_US, 0) - CLOCK_ERROR_US - max_age.as_micros() as i64;
-    SessionTimestamp(record.submitted_at.0.saturating_add_signed(offset_us))
+        lead_us.clamp(-MAX_CLOCK_LAG_US, 0) - CLOCK_ERROR_US - DELIVERY_DEADLINE.as_micros() as i64;
+    let target = SessionTimestamp(record.submitted_at.0.saturating_add_signed(offset_us));
+    record.edit.min_target.unwrap_or(target)
 }
 
 /// Returns whether a publisher can decide `edit` with `verdict`.
 fn is_possible_decision(edit: &Edit, verdict: Verdict) -> bool {
     match verdict {
+        Verdict::Accepted { target } if edit.min_target.is_some() => {
+            Some(target) >= edit.min_target
+        }
         Verdict::Accepted { target } => edit.target.is_none_or(|requested| requested == target),
         Verdict::Refused(_) => true,
         Verdict::Pending | Verdict::Indeterminate { .. } => false,

@@ -1,7 +1,7 @@
 //! Decides from the neighbors' measurements which hosts are up. See `journal/host-liveness.md`.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
@@ -23,22 +23,39 @@ const MAX_DETECTION_SPREAD: Duration = Duration::from_millis(1500);
 /// How long a new leader collects reports before an outage that preceded it can count as a vote.
 const INITIAL_REPORT_PERIOD: Duration = Duration::from_millis(600);
 
-/// Returns how long a link outage must have lasted to count as a vote against a host that is up.
-fn get_min_outage(now: MonotonicTime, hosts: &HostTrackers) -> Duration {
-    let has_recent_change = hosts.values().any(|host| {
+/// Returns how long a link outage must have lasted to count as a vote against `subject`, if that is
+/// up. A status change cannot have caused a failure whose first outage precedes it.
+fn get_min_outage(now: MonotonicTime, hosts: &HostTrackers, subject: HostId) -> Duration {
+    let changes = hosts.values().filter(|host| {
         host.status_since > host.tracked_since && now < host.status_since + DAMPING_PERIOD
     });
-    if has_recent_change { MIN_DAMPED_OUTAGE } else { Duration::ZERO }
+    let Some(changed_at) = changes.map(|host| host.status_since).min() else {
+        return Duration::ZERO;
+    };
+    let mut starts = hosts.values().filter_map(|host| host.get_outage_start(subject));
+    let is_earlier = starts.any(|start| start < changed_at && now < start + MAX_DETECTION_SPREAD);
+    if is_earlier { Duration::ZERO } else { MIN_DAMPED_OUTAGE }
 }
 
-/// Returns the next time at which a reported outage starts to count as a vote.
+/// Returns the next time at which a reported outage may start to count as a vote, or to outdate one.
 pub(super) fn find_next_vote_time(now: MonotonicTime, hosts: &HostTrackers) -> MonotonicTime {
-    let min_outage = get_min_outage(now, hosts);
     let starts = hosts.values().flat_map(HostTracker::iter_outage_starts);
     let initial_times = hosts.values().map(|host| host.tracked_since + INITIAL_REPORT_PERIOD);
-    let vote_times =
-        starts.map(|start| start + min_outage).chain(initial_times).filter(|time| *time > now);
-    vote_times.min().unwrap_or(MonotonicTime::MAX)
+    let vote_times = starts.map(|start| start + MIN_DAMPED_OUTAGE).chain(initial_times);
+    vote_times.filter(|time| *time > now).min().unwrap_or(MonotonicTime::MAX)
+}
+
+/// Returns whether `id` has failed to report the loss of a link that the other end has reported.
+/// Its last report then says nothing about the hosts that may have failed with it.
+fn has_outdated_report(now: MonotonicTime, hosts: &HostTrackers, id: HostId) -> bool {
+    let host = &hosts[&id];
+    hosts.iter().any(|(peer_id, peer)| {
+        peer.is_up
+            && peer
+                .get_outage_start(id)
+                .is_some_and(|start| host.measured_at < start && start + MIN_DAMPED_OUTAGE <= now)
+            && host.reaches_peer(now, *peer_id)
+    })
 }
 
 /// Returns the hosts whose status should change, each with whether it is now up.
@@ -67,7 +84,9 @@ pub(super) fn find_status_changes(
         relays,
         components: find_components(now, hosts),
         has_complete_view,
-        min_outage: get_min_outage(now, hosts),
+        outdated_hosts: (hosts.keys().copied())
+            .filter(|id| has_outdated_report(now, hosts, *id))
+            .collect(),
         changes: BTreeMap::new(),
     };
     while let Some(host) = evaluation.find_next_change() {
@@ -115,7 +134,7 @@ struct Evaluation<'a> {
     relays: Vec<HostId>,
     components: BTreeMap<HostId, HostId>,
     has_complete_view: bool,
-    min_outage: Duration,
+    outdated_hosts: BTreeSet<HostId>,
     changes: BTreeMap<HostId, bool>,
 }
 
@@ -196,6 +215,7 @@ impl Evaluation<'_> {
         let (mut neighbor_count, mut isolated_count, mut undated_count) = (0, 0, 0);
         let awaits_reports =
             tracker.is_up && self.now < tracker.tracked_since + INITIAL_REPORT_PERIOD;
+        let min_outage = get_min_outage(self.now, self.hosts, subject);
         for (id, voter) in self.hosts {
             if !(*self.changes.get(id).unwrap_or(&voter.is_up)
                 && self.session.may_link(subject, *id))
@@ -203,7 +223,9 @@ impl Evaluation<'_> {
                 continue;
             }
             neighbor_count += 1;
-            let Some(measurement) = voter.get_fresh_measurement(self.now) else {
+            let measurement = voter.get_fresh_measurement(self.now);
+            let Some(measurement) = measurement.filter(|_| !self.outdated_hosts.contains(id))
+            else {
                 votes.outstanding += usize::from(!self.has_complete_view);
                 continue;
             };
@@ -220,7 +242,7 @@ impl Evaluation<'_> {
                     if tracker.is_up
                         && voter
                             .get_outage_start(subject)
-                            .is_some_and(|start| self.now < start + self.min_outage) =>
+                            .is_some_and(|start| self.now < start + min_outage) =>
                 {
                     votes.outstanding += 1
                 }

@@ -5,10 +5,12 @@
 
 mod edit_settlement;
 mod host_tracker;
+mod incident_batch;
 mod liveness;
 mod plan_input;
 mod plan_job;
 mod plan_schedule;
+mod pool;
 mod session_leader;
 #[cfg(test)]
 mod tests;
@@ -24,6 +26,7 @@ use trackmesh_protocol::time::MonotonicTime;
 
 pub use self::plan_job::{PlanJob, PlanOutcome};
 use self::plan_schedule::PlanPriority;
+pub use self::pool::{MachineReport, PoolMachines};
 use self::session_leader::SessionLeader;
 use crate::{
     Action, DirectorState, ForwardedReport, MemberChange, MemberUpdate, Notice, Session, SessionId,
@@ -31,6 +34,7 @@ use crate::{
 
 /// The measurements of the hosts that are up.
 pub type Measurements = BTreeMap<HostId, Arc<HostMeasurement>>;
+pub type SilentHostCounts = BTreeMap<SessionId, usize>;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum LeaderOutput {
@@ -69,6 +73,9 @@ pub struct Leader {
     timers: BTreeSet<(MonotonicTime, SessionId)>,
     /// The sessions that wait for a planner worker.
     plan_queue: BTreeSet<((PlanPriority, MonotonicTime), SessionId)>,
+    pool_machines: PoolMachines,
+    /// `MonotonicTime::MAX` while no pool machine reports and none is assigned.
+    evaluate_pool_at: MonotonicTime,
     outputs: Outputs,
 }
 
@@ -81,11 +88,14 @@ impl Leader {
     /// Ignores the sessions of other shards. Shard 0 requests the reports of all hosts.
     pub fn with_shard(now: MonotonicTime, state: &DirectorState, shard: SessionShard) -> Self {
         let request = (shard.index == 0).then_some(LeaderOutput::Notify(Notice::ReportRequested));
+        let has_pool_relays = state.list_sessions().any(|session| !session.pool_relays.is_empty());
         let mut leader = Self {
             shard,
             sessions: BTreeMap::new(),
             timers: BTreeSet::new(),
             plan_queue: BTreeSet::new(),
+            pool_machines: PoolMachines::default(),
+            evaluate_pool_at: if has_pool_relays { now } else { MonotonicTime::MAX },
             outputs: Outputs::from_iter(request),
         };
         leader.synchronize_state(now, state);
@@ -119,6 +129,12 @@ impl Leader {
         self.schedule_session(id);
     }
 
+    /// Plans for the manifest of `session` before that is committed. The log of this term must
+    /// already hold its change, so that a plan commits only after it.
+    pub fn handle_uncommitted_change(&mut self, now: MonotonicTime, session: Arc<Session>) {
+        self.update_session(session.id, |leader, _| leader.handle_uncommitted_change(now, session));
+    }
+
     /// Pass all applied commands first, because a report of an unknown incarnation is ignored.
     pub fn handle_report(&mut self, now: MonotonicTime, report: ForwardedReport) {
         if let ForwardedReport { session, host, incarnation, report: HostReport::Left(timestamps) } =
@@ -137,7 +153,16 @@ impl Leader {
         });
     }
 
+    /// Pass each report to all shards.
+    pub fn handle_machine_report(&mut self, now: MonotonicTime, report: MachineReport) {
+        self.pool_machines.record_report(now, report);
+        self.evaluate_pool_at = self.evaluate_pool_at.min(now + pool::EVALUATION_INTERVAL);
+    }
+
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
+        if self.evaluate_pool_at <= now {
+            self.evaluate_pool(now);
+        }
         while let Some(&(_, id)) = self.timers.first().filter(|(timeout, _)| *timeout <= now) {
             self.update_session(id, |leader, outputs| leader.handle_timeout(now, outputs));
         }
@@ -145,7 +170,8 @@ impl Leader {
 
     /// Returns `MonotonicTime::MAX` if nothing is scheduled.
     pub fn poll_timeout(&self) -> MonotonicTime {
-        self.timers.first().map_or(MonotonicTime::MAX, |(timeout, _)| *timeout)
+        let timeout = self.timers.first().map_or(MonotonicTime::MAX, |(timeout, _)| *timeout);
+        timeout.min(self.evaluate_pool_at)
     }
 
     pub fn poll_output(&mut self) -> Option<LeaderOutput> {
@@ -184,8 +210,20 @@ impl Leader {
     }
 
     /// Counts the hosts that have the status `Up` only because no host is left to report on them.
-    pub fn count_silent_hosts(&self, now: MonotonicTime) -> usize {
-        self.sessions.values().map(|leader| leader.count_silent_hosts(now)).sum()
+    /// Omits the sessions without any.
+    pub fn count_silent_hosts(&self, now: MonotonicTime) -> SilentHostCounts {
+        let counts = self.sessions.iter().map(|(id, leader)| (*id, leader.count_silent_hosts(now)));
+        counts.filter(|(_, count)| *count > 0).collect()
+    }
+
+    fn evaluate_pool(&mut self, now: MonotonicTime) {
+        self.pool_machines.remove_expired_reports(now);
+        let mut is_active = self.pool_machines.iter_reports().next().is_some();
+        for leader in self.sessions.values_mut() {
+            is_active |= leader.evaluate_pool(now, &mut self.pool_machines, &mut self.outputs);
+        }
+        self.evaluate_pool_at =
+            if is_active { now + pool::EVALUATION_INTERVAL } else { MonotonicTime::MAX };
     }
 
     fn update_session<T>(

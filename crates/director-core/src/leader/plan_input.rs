@@ -7,7 +7,7 @@ use std::time::Duration;
 use trackmesh_planner::list_usable_renditions;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::{HostRole, Manifest};
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::{EncoderState, HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::plan::Plan;
 use trackmesh_protocol::time::MonotonicTime;
@@ -18,7 +18,10 @@ use super::plan_schedule::PlanCause;
 use crate::Session;
 
 /// How long a host that came up may take to open all its links before it is planned with fewer.
-pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(400);
+/// On long paths it may take this many round trips instead, up to `MAX_CONNECT_TIMEOUT`.
+const CONNECT_ROUND_TRIP_COUNT: u32 = 4;
+const MAX_CONNECT_TIMEOUT: Duration = Duration::from_millis(1100);
 /// How long a new leader waits for a host's report before it estimates the measurement.
 const FIRST_REPORT_TIMEOUT: Duration = Duration::from_millis(700);
 /// The wait for the first frame on a new route, and the forwarding time of a few hops.
@@ -28,26 +31,35 @@ const CAPACITY_CHANGE_PERCENT: u64 = 4;
 const ROUND_TRIP_CHANGE_US: u32 = 20_000;
 const LOSS_CHANGE_PERMILLE: u16 = 30;
 
+/// Returns how long a host may take to open its links, given the session's longest round trip.
+pub(super) fn compute_connect_timeout(hosts: &HostTrackers) -> Duration {
+    let links = hosts.values().flat_map(|host| &host.measurement).flat_map(|it| it.links.values());
+    let round_trip_us = links.map(|link| link.round_trip_us).max().unwrap_or(0);
+    (Duration::from_micros(round_trip_us.into()) * CONNECT_ROUND_TRIP_COUNT)
+        .clamp(CONNECT_TIMEOUT, MAX_CONNECT_TIMEOUT)
+}
+
 /// Lists the connecting hosts that can now be planned. They wait for a connecting relay node,
 /// because trees that are built without it may leave no room to add it as a backup.
 pub(super) fn list_connected_hosts(
     now: MonotonicTime,
     session: &Session,
     hosts: &HostTrackers,
+    timeout: Duration,
 ) -> Vec<HostId> {
+    let is_overdue = |id: &HostId| hosts[id].status_since + timeout <= now;
     let (mut connected, pending): (Vec<_>, Vec<_>) = (hosts.iter())
         .filter_map(|(id, host)| host.is_connecting.then_some(*id))
-        .partition(|id| has_finished_connecting(now, session, hosts, *id));
+        .partition(|id| is_overdue(id) || has_opened_links(now, session, hosts, *id));
     let is_relay =
         |id| session.manifest.hosts.get(id).is_some_and(|host| host.role == HostRole::Relay);
     if pending.iter().any(is_relay) {
-        connected.retain(|id| hosts[id].status_since + CONNECT_TIMEOUT <= now);
+        connected.retain(is_overdue);
     }
     connected
 }
 
-/// Returns whether `host` has opened its links, or has run out of time to do so.
-fn has_finished_connecting(
+fn has_opened_links(
     now: MonotonicTime,
     session: &Session,
     hosts: &HostTrackers,
@@ -58,8 +70,7 @@ fn has_finished_connecting(
         !neighbor.is_reporting(now)
             || neighbor.reaches_peer(now, host) && tracker.reaches_peer(now, id)
     };
-    tracker.status_since + CONNECT_TIMEOUT <= now
-        || tracker.is_reporting(now) && list_up_neighbors(session, hosts, host).all(is_confirmed)
+    tracker.is_reporting(now) && list_up_neighbors(session, hosts, host).all(is_confirmed)
 }
 
 /// Returns the time until which a run would remove working hosts or links from the plan for lack
@@ -131,6 +142,10 @@ fn estimate_measurement(
             .encoders
             .iter()
             .map(|(id, is_stopped)| (*id, get_state(*is_stopped)))
+            .collect(),
+        raised_bitrates_bps: (session.plan.streams.iter())
+            .filter(|(_, routes)| routes.current.publisher() == host)
+            .map(|(id, routes)| (*id, routes.current.bitrate_bps))
             .collect(),
         ..HostMeasurement::default()
     });
@@ -220,19 +235,22 @@ pub(super) fn has_additional_link(first: &HostMeasurement, second: &HostMeasurem
     first.links.iter().any(|(peer, link)| link.reachable && is_missing(peer))
 }
 
-/// Returns whether the two measurements of `publisher` let the planner use different renditions.
+/// Returns whether the two measurements of `publisher` give the planner different renditions,
+/// bitrates or targets.
 pub(super) fn have_renditions_changed(
-    manifest: &Manifest,
+    Session { manifest, plan, .. }: &Session,
     publisher: HostId,
     planned: &HostMeasurement,
     current: &HostMeasurement,
 ) -> bool {
-    planned.encoders != current.encoders
-        && manifest.tracks.iter().any(|(id, track)| {
-            let list_renditions =
-                |measurement| list_usable_renditions(*id, track, Some(measurement));
-            track.publisher == publisher && list_renditions(planned) != list_renditions(current)
-        })
+    planned.crop_percents != current.crop_percents
+        || planned.raised_bitrates_bps != current.raised_bitrates_bps
+        || planned.encoders != current.encoders
+            && manifest.tracks.iter().any(|(id, track)| {
+                let list_renditions =
+                    |measurement| list_usable_renditions(manifest, plan, *id, Some(measurement));
+                track.publisher == publisher && list_renditions(planned) != list_renditions(current)
+            })
 }
 
 /// Compares the capacities and link quality with the values that the planner last saw.

@@ -86,7 +86,8 @@ impl PlanJob {
         // The encoder of a track with one rendition does not affect the plan.
         let has_renditions = |host, id: StreamId| {
             let track = self.session.manifest.tracks.get(&id.track);
-            track.is_some_and(|track| track.publisher == host && !track.renditions.is_empty())
+            track
+                .is_some_and(|track| track.publisher == host && !track.list_renditions().is_empty())
         };
         let uplinks = self.measurements.iter().map(|(host, measurement)| {
             let encoders = measurement.encoders.iter();

@@ -27,7 +27,7 @@ pub(super) enum PlanCause {
     HostConnected,
     ManifestChanged,
     CapacityChanged,
-    /// The encoder of one rendition started or stopped.
+    /// The encoder of one rendition started, stopped or changed its bitrate, or a crop changed.
     RenditionsChanged,
     /// A link or retired route became available while subscriptions are degraded.
     CapacityReleased,

@@ -11,15 +11,19 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
 use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
+use super::incident_batch::IncidentBatch;
 use super::liveness::{count_silent_hosts, find_next_vote_time, find_status_changes};
 use super::plan_input::{
-    CONNECT_TIMEOUT, collect_measurements, collect_reports, estimate_drain_time,
+    collect_measurements, collect_reports, compute_connect_timeout, estimate_drain_time,
     find_blocking_timeout, find_quality_change, has_additional_link, have_renditions_changed,
     list_connected_hosts, list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
+use super::pool::{PoolMachines, SessionPool};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
-use crate::{Action, ForwardedReport, MemberChange, MemberStatus, MemberUpdate, Session};
+use crate::{
+    Action, ForwardedReport, IncidentReport, MemberChange, MemberStatus, MemberUpdate, Session,
+};
 
 /// Reports that arrive within this time share one evaluation.
 const EVALUATION_DELAY: Duration = Duration::from_millis(5);
@@ -29,9 +33,15 @@ const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct SessionLeader {
     session: Arc<Session>,
+    /// A later state than `session`, whose manifest change is in the log.
+    uncommitted: Option<Arc<Session>>,
+    /// The manifest version of the latest planner run.
+    planned_version: u64,
     hosts: HostTrackers,
     edits: EditSettlement,
+    incidents: IncidentBatch,
     schedule: PlanSchedule,
+    pool: SessionPool,
     evaluate_at: MonotonicTime,
     retire_at: MonotonicTime,
 }
@@ -39,9 +49,13 @@ pub(super) struct SessionLeader {
 impl SessionLeader {
     pub fn new(now: MonotonicTime, session: Arc<Session>) -> Self {
         let mut leader = Self {
+            uncommitted: None,
+            planned_version: 0,
             hosts: HostTrackers::new(),
             edits: EditSettlement::new(now, &session),
+            incidents: IncidentBatch::new(now),
             schedule: PlanSchedule::default(),
+            pool: SessionPool::new(now, &session),
             evaluate_at: MonotonicTime::MAX,
             retire_at: MonotonicTime::MAX,
             session,
@@ -58,7 +72,9 @@ impl SessionLeader {
 
     pub fn handle_session_changed(&mut self, now: MonotonicTime, session: Arc<Session>) {
         let previous = std::mem::replace(&mut self.session, session);
-        if previous.manifest.version != self.session.manifest.version {
+        let version = self.session.manifest.version;
+        self.uncommitted.take_if(|uncommitted| uncommitted.manifest.version <= version);
+        if previous.manifest.version != version && version > self.planned_version {
             self.schedule.request_run(now, PlanCause::ManifestChanged);
         }
         if !Arc::ptr_eq(&previous.members, &self.session.members) {
@@ -68,6 +84,20 @@ impl SessionLeader {
             self.schedule.handle_commit();
         }
         self.edits.handle_session_changed(now, &self.session);
+    }
+
+    pub fn handle_uncommitted_change(&mut self, now: MonotonicTime, session: Arc<Session>) {
+        let latest = self.uncommitted.as_ref().unwrap_or(&self.session);
+        if session.manifest.version > latest.manifest.version && self.has_same_hosts(&session) {
+            self.uncommitted = Some(session);
+            self.schedule.request_run(now, PlanCause::ManifestChanged);
+        }
+    }
+
+    /// The members and their reports are those of the committed state, so they fit only its hosts.
+    fn has_same_hosts(&self, other: &Session) -> bool {
+        other.epoch_revision == self.session.epoch_revision
+            && other.manifest.hosts == self.session.manifest.hosts
     }
 
     pub fn handle_report(
@@ -96,6 +126,10 @@ impl SessionLeader {
             HostReport::AddressesChanged(addresses) if addresses != member.peer.addresses => {
                 self.propose_changes([(host, MemberChange::Addresses(addresses))], outputs);
             }
+            HostReport::Incidents(updates) => {
+                let report = IncidentReport { host, incarnation, updates };
+                self.incidents.add_report(now, &self.session, report);
+            }
             HostReport::FencesApplied(confirmation)
                 if self.session.awaits_confirmation(host, confirmation.revision) =>
             {
@@ -106,7 +140,7 @@ impl SessionLeader {
     }
 
     pub fn poll_timeout(&self) -> MonotonicTime {
-        let timeout = self.evaluate_at.min(self.retire_at);
+        let timeout = self.evaluate_at.min(self.retire_at).min(self.incidents.poll_timeout());
         timeout.min(self.edits.poll_timeout()).min(self.schedule.poll_timeout())
     }
 
@@ -119,6 +153,22 @@ impl SessionLeader {
         }
         self.edits.handle_timeout(now, &self.session, &self.hosts, outputs);
         self.schedule.handle_timeout(now);
+        outputs.extend(self.incidents.poll_action(now, &self.session).map(LeaderOutput::Propose));
+    }
+
+    /// Returns whether the session has pool relays.
+    pub fn evaluate_pool(
+        &mut self,
+        now: MonotonicTime,
+        machines: &mut PoolMachines,
+        outputs: &mut Outputs,
+    ) -> bool {
+        let changes = self.pool.select_changes(now, &self.session, &self.hosts, machines);
+        if !changes.is_empty() {
+            let action = Action::UpdatePool { session: self.session.id, changes };
+            outputs.push_back(LeaderOutput::Propose(action));
+        }
+        !self.session.pool_relays.is_empty()
     }
 
     pub fn get_plan_queue_key(&self) -> Option<(PlanPriority, MonotonicTime)> {
@@ -152,7 +202,12 @@ impl SessionLeader {
             host.planned_measurement = measurements.get(id).cloned();
         }
         let retirable = list_retirable_routes(&self.session.plan, &self.hosts).collect();
-        Some(PlanJob { session: self.session.clone(), measurements, retirable })
+        let mut session = self.session.clone();
+        if let Some(later) = self.uncommitted.as_ref().filter(|later| self.has_same_hosts(later)) {
+            Arc::make_mut(&mut session).manifest = later.manifest.clone();
+        }
+        self.planned_version = session.manifest.version;
+        Some(PlanJob { session, measurements, retirable })
     }
 
     pub fn finish_plan_job(&mut self, now: MonotonicTime, outcome: &PlanOutcome) {
@@ -196,7 +251,7 @@ impl SessionLeader {
                 has_lost_link.then_some(PlanCause::LinkLost),
                 planned
                     .filter(|planned| {
-                        have_renditions_changed(&self.session.manifest, id, planned, &measurement)
+                        have_renditions_changed(&self.session, id, planned, &measurement)
                     })
                     .map(|_| PlanCause::RenditionsChanged),
                 planned.and_then(|planned| find_quality_change(planned, &measurement)),
@@ -234,13 +289,17 @@ impl SessionLeader {
     }
 
     fn admit_connected_hosts(&mut self, now: MonotonicTime) {
-        let connected_ids = list_connected_hosts(now, &self.session, &self.hosts);
+        if !self.hosts.values().any(|host| host.is_connecting) {
+            return;
+        }
+        let timeout = compute_connect_timeout(&self.hosts);
+        let connected_ids = list_connected_hosts(now, &self.session, &self.hosts, timeout);
         for (id, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_connecting) {
             if connected_ids.contains(id) {
                 host.is_connecting = false;
                 self.schedule.request_run(now, PlanCause::HostConnected);
             } else {
-                self.evaluate_at = self.evaluate_at.min(host.status_since + CONNECT_TIMEOUT);
+                self.evaluate_at = self.evaluate_at.min(host.status_since + timeout);
             }
         }
     }

@@ -11,6 +11,9 @@ use trackmesh_protocol::ids::{EditId, HostId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::Quirk;
+use crate::RulesVersion;
+
 /// Refused and cleared edits that stay readable.
 const MAX_FINISHED_EDITS: usize = 1024;
 /// A cleared edit stays active for this long after the clear's target, because a restarted
@@ -164,7 +167,12 @@ impl EditStore {
     }
 
     /// Inserts the next edit, or replaces a pending one, and prunes the edits of its track.
-    pub(super) fn upsert(&mut self, now: SessionTimestamp, record: EditRecord) {
+    pub(super) fn upsert(
+        &mut self,
+        rules_version: RulesVersion,
+        now: SessionTimestamp,
+        record: EditRecord,
+    ) {
         let edit @ Edit { id, track, verdict, .. } = record.edit;
         if self.records.insert(id, Arc::new(record)).is_none() {
             self.skip_ids_through(id);
@@ -177,7 +185,7 @@ impl EditStore {
             Verdict::Pending => self.pending.insert(id),
             _ => self.pending.remove(&id),
         };
-        self.finish_edits(track, self.find_obsolete_edits(now, &edit));
+        self.finish_edits(track, self.find_obsolete_edits(rules_version, now, &edit));
     }
 
     /// Removes the records of the pending edits that were submitted up to `timestamp`.
@@ -217,11 +225,30 @@ impl EditStore {
 
     /// Returns `changed` if it is refused, and each old clear of its track together with the edit
     /// that it ended. Their order, by the ID of the refused edit or the clear, is replicated state.
-    fn find_obsolete_edits(&self, now: SessionTimestamp, changed: &Edit) -> Vec<EditId> {
+    ///
+    /// The last old clear of hidden content stays, so that a restarted publisher knows from which
+    /// capture time on it may show late input.
+    fn find_obsolete_edits(
+        &self,
+        rules_version: RulesVersion,
+        now: SessionTimestamp,
+        changed: &Edit,
+    ) -> Vec<EditId> {
         let cutoff = SessionTimestamp(now.0.saturating_sub(CLEARED_EDIT_RETENTION_US));
         let clears = self.list_clears(changed.track, cutoff);
         let mut pairs =
             Vec::from_iter(clears.filter(|(_, edit_id)| !self.pending.contains(edit_id)));
+        let has_hidden_content = |(clear_id, edit_id): &&(EditId, EditId)| {
+            let end = self.records[clear_id].edit.verdict.effective_target();
+            self.find_active(changed.track, *edit_id).is_some_and(|edit| {
+                edit.operation.hides_content() && edit.verdict.effective_target() < end
+            })
+        };
+        if !rules_version.has_quirk(Quirk::UndelayedClears)
+            && let Some(&(_, kept_id)) = pairs.iter().rfind(has_hidden_content)
+        {
+            pairs.retain(|(_, edit_id)| *edit_id != kept_id);
+        }
         if matches!(changed.verdict, Verdict::Refused(_)) {
             pairs.push((changed.id, changed.id));
         }

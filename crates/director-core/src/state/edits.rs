@@ -10,15 +10,12 @@ use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
 use super::idempotency::Receipt;
-use super::{Audience, EditRecord, Member, MemberStatus, Session};
-use crate::RulesVersion;
+use super::{Audience, EditRecord, Member, MemberStatus, Quirk, Session};
 use crate::command::{CommandError, EditTarget};
 
 /// A target further ahead than a day indicates a wrong unit or clock.
 const MAX_TARGET_OFFSET_US: i64 = 24 * 3600 * 1_000_000;
 
-/// Replaces `MAX_EDITS_PER_TRACK` under `RulesVersion::V1`, where it also refuses `blank` and `mute`.
-const V1_MAX_EDITS_PER_TRACK: usize = 512;
 /// Counts all retained edits, clears included.
 const MAX_EDITS_PER_SESSION: usize = 262_144;
 /// At twice either limit, only a command whose target is within this time takes further memory.
@@ -30,7 +27,7 @@ const MAX_SCHEDULED_EDITS_PER_HELD_PICTURE: usize = 8;
 /// No reader holds a picture for longer after its host has last had an answer.
 const ENDED_EDIT_REPORT_US: u64 = 3_000_000;
 
-pub(super) fn resolve_target(
+fn resolve_target(
     target: EditTarget,
     now: SessionTimestamp,
 ) -> Result<Option<SessionTimestamp>, InvalidValue> {
@@ -53,9 +50,10 @@ impl Session {
         &mut self,
         author: &str,
         track_name: &str,
-        target: Option<SessionTimestamp>,
+        (requested, now): (EditTarget, SessionTimestamp),
         operation: EditOperation,
     ) -> Result<Receipt, CommandError> {
+        let target = resolve_target(requested, now)?;
         let track = self.manifest.find_track(track_name).ok_or_else(|| {
             InvalidValue::new("track", track_name, "is not a HOST/TRACK of the session")
         })?;
@@ -70,18 +68,26 @@ impl Session {
             let is_running = member.status == MemberStatus::Up
                 || member.status.is_joined()
                     && !member.is_publisher_unavailable
-                    && self.rules_version >= RulesVersion::V2;
+                    && !self.has_quirk(Quirk::EditsNeedUpPublisher);
             is_running
                 && target.is_none_or(|target| !self.may_have_passed_target(publisher, target))
         });
-        let verdict = if is_available {
+        // The crew can repeat a lost edit before a suspended publisher returns.
+        let is_deferred = self.is_restore_unconfirmed
+            && member.is_none_or(|member| !member.status.is_joined())
+            && !matches!(operation, EditOperation::Clear { .. });
+        let verdict = if is_available || is_deferred {
             Verdict::Pending
         } else {
             Verdict::Refused(Refusal::PublisherUnavailable)
         };
         let incarnation = member.map(Member::get_publisher_incarnation).unwrap_or_default();
         let id = self.edits.get_next_id();
-        let edit = Edit { id, track, incarnation, target, operation, verdict };
+        let is_real_time_clear = !self.has_quirk(Quirk::UndelayedClears)
+            && matches!(operation, EditOperation::Clear { .. })
+            && !matches!(requested, EditTarget::Timestamp(_));
+        let min_target = is_real_time_clear.then(|| target.unwrap_or(self.updated_at));
+        let edit = Edit { id, track, incarnation, target, operation, verdict, min_target };
         let record = EditRecord {
             edit,
             publisher,
@@ -90,13 +96,16 @@ impl Session {
             submitted_at: self.updated_at,
             exposed_hosts: Vec::new(),
         };
-        self.edits.upsert(self.updated_at, record);
+        self.edits.upsert(self.rules_version, self.updated_at, record);
         // Commands that the rate limit does not refuse must not lock out all others for long.
         if !self.saved_requests.is_exceeded(self.updated_at) || !operation.is_exempt_from_limits() {
             self.saved_requests.record_request(self.updated_at, 0);
         }
         if is_available {
             self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
+        } else if is_deferred {
+            let target = target.unwrap_or(self.updated_at);
+            self.settle_edit(id, Verdict::Indeterminate { target }, &[]);
         } else {
             self.advance_revision();
         }
@@ -122,8 +131,8 @@ impl Session {
         let record = EditRecord { edit, exposed_hosts, ..EditRecord::clone(record) };
         let (publisher, has_track) =
             (record.publisher, self.manifest.tracks.contains_key(&edit.track));
-        self.edits.upsert(self.updated_at, record);
-        if self.rules_version >= RulesVersion::V5
+        self.edits.upsert(self.rules_version, self.updated_at, record);
+        if !self.has_quirk(Quirk::UntrackedClears)
             && matches!(edit.operation, EditOperation::Clear { .. })
             && matches!(verdict, Verdict::Indeterminate { .. })
         {
@@ -132,7 +141,7 @@ impl Session {
         if !has_track {
             self.edits.prune_removed_tracks(&self.manifest);
         }
-        if has_track || self.rules_version >= RulesVersion::V3 {
+        if has_track || !self.has_quirk(Quirk::SparseRevisions) {
             self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
         }
     }
@@ -159,9 +168,11 @@ impl Session {
         ids.into_iter().filter_map(|id| Some(&**self.edits.get(id)?))
     }
 
-    /// Lists the edits that hide part of the picture of `track` at `timestamp` from their targets on,
-    /// if `host` subscribes to it. Those that apply at `now` come first, then those that have just
-    /// ended, and among them blanks.
+    /// Lists the edits that hide part of the picture of `track` at `timestamp` from their targets on.
+    /// Those that apply at `now` come first, then those that have just ended, and among them blanks.
+    ///
+    /// A pending edit counts, because a publisher that hangs gives no verdict. Unless `host`
+    /// subscribes to `track`, each edit is listed as a blank, which discloses no region.
     pub(crate) fn list_held_picture_edits(
         &self,
         host: HostId,
@@ -169,24 +180,29 @@ impl Session {
         timestamp: SessionTimestamp,
         now: SessionTimestamp,
     ) -> Vec<HeldPictureEdit> {
-        if !self.manifest.tracks.get(&track).is_some_and(|it| it.subscriptions.contains_key(&host))
-        {
-            return Vec::new();
-        }
+        let Some(descriptor) = self.manifest.tracks.get(&track) else { return Vec::new() };
+        let is_subscribed = descriptor.subscriptions.contains_key(&host);
         let newest = self.edits.list_active(track).rev().take(MAX_SEARCHED_EDITS);
-        let mut edits =
-            Vec::from_iter(newest.filter_map(|&Edit { id, operation, verdict, .. }| {
-                let target_timestamp_us =
-                    verdict.effective_target().filter(|it| *it > timestamp)?;
+        let mut edits = Vec::from_iter(newest.filter_map(
+            |&Edit { id, operation, verdict, target, .. }| {
+                let target = match verdict {
+                    Verdict::Pending => {
+                        target.or(Some(SessionTimestamp(timestamp.0.saturating_add(1))))
+                    }
+                    _ => verdict.effective_target(),
+                };
+                let target_timestamp_us = target.filter(|it| *it > timestamp)?;
                 let clear = self.edits.find_latest_clear(track, id);
                 let ends_at = clear.and_then(|clear| clear.verdict.effective_target());
-                let edit = AppliedEdit { id, target_timestamp_us, operation };
+                let listed_operation = if is_subscribed { operation } else { EditOperation::Blank };
+                let edit = AppliedEdit { id, target_timestamp_us, operation: listed_operation };
                 matches!(
                     operation,
                     EditOperation::Blank | EditOperation::Mask(_) | EditOperation::Crop(_)
                 )
                 .then_some(HeldPictureEdit { track, edit, ends_at })
-            }));
+            },
+        ));
         edits.retain(|held| {
             held.ends_at.is_none_or(|end| {
                 end > held.edit.target_timestamp_us
@@ -220,8 +236,7 @@ impl Session {
             return operation.validate_for_track(&track.name, track.kind);
         };
         let precedes_clear = |clear: &Edit| {
-            self.rules_version >= RulesVersion::V3
-                && clear.target > target.max(Some(self.updated_at))
+            !self.has_quirk(Quirk::SingleClear) && clear.target > target.max(Some(self.updated_at))
         };
         let reason = match self.edits.find_active(id, edit_id) {
             None => "is not an edit of the track that is pending or in force",
@@ -248,9 +263,9 @@ impl Session {
             true => Err(refuse(format!("has reached the limit of {limit} uncleared edits"))),
             false => Ok(None),
         };
-        if self.rules_version < RulesVersion::V2 {
+        if let Some(limit) = self.rules_version.find_legacy_edit_limit() {
             let is_clear = matches!(operation, EditOperation::Clear { .. });
-            return if is_clear { Ok(None) } else { check_track_limit(V1_MAX_EDITS_PER_TRACK) };
+            return if is_clear { Ok(None) } else { check_track_limit(limit) };
         }
         let factor = if operation.is_exempt_from_limits() { 2 } else { 1 };
         let session_limit = factor * MAX_EDITS_PER_SESSION;

@@ -14,7 +14,7 @@ use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::{ChangeRecord, DirectorState, Session};
+use super::{ChangeRecord, DirectorState, MemberStatus, Quirk, Session};
 use crate::{CheckpointSigner, RulesVersion};
 
 /// The author of the history entry that starts an epoch, and of the edits that hosts retained.
@@ -23,8 +23,6 @@ pub(super) const EPOCH_AUTHOR: &str = "restore";
 const MIN_CHANGE_INTERVAL_US: u64 = 100;
 /// Less than a commit takes, because some edits have no rate limit.
 const MIN_EDIT_INTERVAL_US: u64 = 10;
-/// Replaces both intervals before `RulesVersion::V3`.
-const V2_MIN_REQUEST_INTERVAL_US: u64 = 1_000;
 /// A tenth of the time that one replica's rate limit requires for each join of a host.
 const MIN_JOIN_INTERVAL_US: u64 = 100_000;
 /// Bounds how far one host's `Checkpoint::timestamp` can move the counters.
@@ -44,30 +42,21 @@ pub(super) struct RecoveryState {
     epoch_version: Option<u64>,
     /// What each host retained for tracks that the manifest lacks, until a change adds them again.
     pub retained_edits: OrdMap<HostId, OrdMap<String, RetainedEdits>>,
-    /// The folded names for which a process of the lost commands has been assumed. `None` until an
-    /// epoch of `RulesVersion::V4`.
+    /// Only earlier rules set it. See `migration::assumed_processes`.
     #[serde(default)]
     pub fenced_names: Option<OrdSet<String>>,
-    /// The next edit ID at the latest start of the group, from `RulesVersion::V5` on.
+    /// The next edit ID at the latest start of the group.
     #[serde(default)]
     next_edit_id_at_start: EditId,
     /// The retained edits that were pending at any such start.
     #[serde(default)]
     edits_pending_at_start: OrdSet<EditId>,
-    /// By publisher, when a `clear` last became indeterminate, from `RulesVersion::V5` on.
+    /// By publisher, when a `clear` last became indeterminate.
     #[serde(default)]
     clear_settlement_times: OrdMap<HostId, SessionTimestamp>,
 }
 
 impl DirectorState {
-    /// Prepares the state of a backup for a new group, whose start begins an epoch of each session.
-    pub fn mark_restored(&mut self) {
-        self.is_restored = true;
-        self.reset_detached_fenced_names();
-        self.lineage.record_restore(self.clock_floor);
-        self.rules_version = RulesVersion::CURRENT;
-    }
-
     pub(super) fn start_group(
         &mut self,
         rules_version: RulesVersion,
@@ -83,7 +72,7 @@ impl DirectorState {
             let start_ids = &mut session.recovery.start_ids;
             start_ids.insert(session.revision + 1, start_id);
             *start_ids = start_ids.skip(start_ids.len().saturating_sub(MAX_START_IDS));
-            if rules_version >= RulesVersion::V5 {
+            if !rules_version.has_quirk(Quirk::UntrackedClears) {
                 session.record_edits_at_start();
             }
             if is_restored {
@@ -93,6 +82,9 @@ impl DirectorState {
                 session.skip_counters(now);
             }
             self.sessions.insert(id, Arc::new(session));
+        }
+        if is_restored && !rules_version.has_quirk(Quirk::AssumedProcesses) {
+            self.suspend_credentials();
         }
     }
 }
@@ -188,7 +180,7 @@ impl Session {
             self.skip_counters(self.updated_at);
         }
         self.epoch_incarnation = self.epoch_incarnation.max(checkpoint.incarnation);
-        if retained.has_running_predecessor {
+        if retained.has_running_predecessor && self.has_quirk(Quirk::AssumedProcesses) {
             self.record_predecessor(host, checkpoint.incarnation);
         }
         self.recovery.retained_edits.entry(host).or_default().extend(retained.tracks.clone());
@@ -220,7 +212,7 @@ impl Session {
 
     /// Starts an epoch after the lost update that a host applied at `checkpoint`.
     pub(super) fn start_epoch_after(&mut self, checkpoint: &Checkpoint) {
-        if self.rules_version >= RulesVersion::V3 {
+        if !self.has_quirk(Quirk::NarrowEpochs) {
             // Their verdicts may be among the lost commands. A later start of the group may have
             // had a slow clock, so its edits can precede the checkpoint too.
             let start_id = self.find_start_id(u64::MAX);
@@ -241,18 +233,16 @@ impl Session {
     /// Makes each counter continue above any value that it can have reached by `now`.
     fn skip_counters(&mut self, now: SessionTimestamp) {
         let age_us = now.0.saturating_sub(self.created_at.0);
-        let (change_interval_us, edit_interval_us) = if self.rules_version >= RulesVersion::V3 {
-            (MIN_CHANGE_INTERVAL_US, MIN_EDIT_INTERVAL_US)
-        } else {
-            (V2_MIN_REQUEST_INTERVAL_US, V2_MIN_REQUEST_INTERVAL_US)
-        };
+        let [change_interval_us, edit_interval_us] =
+            (self.rules_version.find_legacy_request_intervals())
+                .unwrap_or([MIN_CHANGE_INTERVAL_US, MIN_EDIT_INTERVAL_US]);
         let max_join_count = u32::try_from(age_us / MIN_JOIN_INTERVAL_US).unwrap_or(u32::MAX / 2);
         self.epoch_incarnation = self.epoch_incarnation.max(Incarnation(max_join_count));
         self.edits.skip_ids_through(EditId(age_us / edit_interval_us));
         let max_change_count = age_us / change_interval_us;
         self.recovery.min_version = self.recovery.min_version.max(max_change_count + 1);
         self.recovery.skipped_at = now;
-        if self.rules_version >= RulesVersion::V3 {
+        if !self.has_quirk(Quirk::NarrowEpochs) {
             Arc::make_mut(&mut self.plan).version = self.plan.version.max(max_change_count);
         }
     }
@@ -260,16 +250,18 @@ impl Session {
     /// Ends every incarnation, because hosts must not apply this epoch's updates to their state.
     /// No lost command is later than `now`.
     fn start_epoch(&mut self, now: SessionTimestamp) {
-        self.fence_lost_history();
-        if self.rules_version >= RulesVersion::V4 {
-            self.reset_fenced_names();
+        if self.has_quirk(Quirk::AssumedProcesses) {
+            self.fence_lost_history();
+        }
+        for host in self.members.clone().keys() {
+            self.set_member_status(*host, MemberStatus::Expired);
         }
         self.skip_counters(now);
         self.revision = self.revision.max(now.0.saturating_sub(self.created_at.0)) + 1;
         self.epoch_revision = self.revision;
         let version = self.recovery.min_version.max(self.manifest.version + 1);
         Arc::make_mut(&mut self.manifest).version = version;
-        self.recovery.epoch_version = (self.rules_version >= RulesVersion::V3).then_some(version);
+        self.recovery.epoch_version = (!self.has_quirk(Quirk::NarrowEpochs)).then_some(version);
         let record = ChangeRecord {
             version,
             timestamp: self.updated_at,

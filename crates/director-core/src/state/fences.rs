@@ -11,19 +11,18 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, InstanceId};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::{EditRecord, MemberStatus, Session};
+use super::{EditRecord, MemberStatus, Quirk, Session};
 use crate::RulesVersion;
 use crate::command::{CommandError, CommandResult, Response};
 
 /// The bound of a process that may still send or deliver frames.
 pub(super) const UNBOUNDED: SessionTimestamp = SessionTimestamp(u64::MAX);
-/// How far a frame can lead the directors' clock: 10 s by its timestamp, and a clock jump of up to
-/// 2 s, which its publisher does not detect.
-const MAX_FRAME_LEAD_US: u64 = 12_000_000;
+/// How far a sent frame can lead the directors' clock: 500 ms by its timestamp, and a clock jump of
+/// up to 500 ms, which its publisher does not detect.
+const MAX_FRAME_LEAD_US: u64 = 1_000_000;
 /// A bound is forgotten this long after it has passed.
 const BOUND_RETENTION_US: u64 = 60_000_000;
 /// Beyond this number of a host's processes that may still run, the oldest two share a fence.
@@ -58,16 +57,16 @@ impl Process {
 pub(super) struct Fence {
     publisher: HostId,
     /// The latest host that joined under the name of `publisher`, which may have been removed.
-    successor: HostId,
+    pub successor: HostId,
     incarnation: Incarnation,
-    process: Process,
+    pub process: Process,
     /// The revision that announced the end.
-    revision: u64,
+    pub revision: u64,
     /// If the host had no track, the fence matters only for what its process receives.
     #[serde(default)]
     lacks_tracks: bool,
     /// Bounds the timestamps that the incarnation sent.
-    sent_through: SessionTimestamp,
+    pub sent_through: SessionTimestamp,
     /// Whether the process itself has reported `sent_through`.
     is_exact: bool,
     /// Whether `successor` has confirmed the fence, and so has reported `sent_through` if it can.
@@ -75,7 +74,7 @@ pub(super) struct Fence {
     /// The greatest timestamp that any process has reported of the incarnation.
     reported_through: Option<SessionTimestamp>,
     /// The processes that may have received it, each with a bound of the timestamps.
-    receivers: Vec<(Process, SessionTimestamp)>,
+    pub receivers: Vec<(Process, SessionTimestamp)>,
     /// Bounds what `process` received from the publishers that have confirmed this fence, and from
     /// all of them once it has stopped. `None` if it continued under a later incarnation.
     received_through: Option<SessionTimestamp>,
@@ -143,22 +142,30 @@ pub(crate) struct Exposure {
     pub name: Arc<str>,
     /// Whether it is a process of the publisher, whose own readers get the frame.
     pub is_publisher: bool,
-    /// See `Session::find_stop_time`. `None` for a process of another host.
-    pub stopped_at: Option<SessionTimestamp>,
+    /// Whether the same process decides the edit after a renewal. It knows what it sent on each track.
+    pub is_decider: bool,
     /// The joined host whose confirmation may still rule it out.
     pub awaited_host: Option<HostId>,
     /// The ID of the process, if its answer to a query covers the frames of this fence.
     witness: Option<(HostId, Incarnation)>,
 }
 
+impl Exposure {
+    /// For a process of which nothing else is known.
+    fn from_name(name: Arc<str>, is_publisher: bool) -> Self {
+        Self { name, is_publisher, is_decider: false, awaited_host: None, witness: None }
+    }
+}
+
 impl Session {
-    fn get_fences(&self) -> Fences {
+    pub(super) fn get_fences(&self) -> Fences {
         self.fences.clone().unwrap_or_else(|| self.convert_legacy_fences())
     }
 
     /// Returns false if a fence may have changed since the earlier state `previous`.
     pub fn has_same_fences(&self, previous: &Self) -> bool {
         self.fences.as_ref().map(Arc::as_ptr) == previous.fences.as_ref().map(Arc::as_ptr)
+            && self.is_restore_unconfirmed == previous.is_restore_unconfirmed
             && Arc::ptr_eq(&self.earlier_processes, &previous.earlier_processes)
     }
 
@@ -182,18 +189,8 @@ impl Session {
 
     /// Returns the greatest timestamp of any frame that has been sent so far.
     fn compute_max_timestamp(&self) -> SessionTimestamp {
-        SessionTimestamp(self.updated_at.0.saturating_add(MAX_FRAME_LEAD_US))
-    }
-
-    /// Returns the time from which an edit can be `accepted` although `fence.sent_through` reaches
-    /// its target. Returns `None` if the process may still run, or has reported that timestamp.
-    fn find_stop_time(&self, fence: &Fence) -> Option<SessionTimestamp> {
-        if fence.is_exact {
-            // After a renewal, the same process decides, and knows what it sent on each track.
-            return self.find_joined_host(&fence.process).map(|_| SessionTimestamp::default());
-        }
-        (fence.sent_through < UNBOUNDED)
-            .then(|| SessionTimestamp(fence.sent_through.0.saturating_sub(MAX_FRAME_LEAD_US)))
+        let lead_us = self.rules_version.find_legacy_frame_lead_us().unwrap_or(MAX_FRAME_LEAD_US);
+        SessionTimestamp(self.updated_at.0.saturating_add(lead_us))
     }
 
     /// Lists the processes that may deliver a frame at or after `target` from an incarnation of
@@ -205,6 +202,8 @@ impl Session {
         target: SessionTimestamp,
     ) -> Vec<Exposure> {
         let mut exposures = self.list_earlier_exposures(publisher);
+        let host = self.manifest.hosts.get(&publisher).filter(|_| self.is_restore_unconfirmed);
+        exposures.extend(host.map(|host| Exposure::from_name(host.name.as_str().into(), true)));
         for fence in self.get_fences().iter().filter(|fence| {
             fence.concerns_host(publisher)
                 && fence.incarnation < first_excluded
@@ -222,7 +221,7 @@ impl Session {
                 name: fence.process.name.clone(),
                 is_publisher: true,
                 awaited_host: may_report.then_some(fence.successor),
-                stopped_at: self.find_stop_time(fence),
+                is_decider: fence.is_exact && self.find_joined_host(&fence.process).is_some(),
                 witness: None,
             });
             let receivers = fence.receivers.iter().filter(|(process, _)| !process.is_relay);
@@ -231,7 +230,7 @@ impl Session {
                 exposures.push(Exposure {
                     name: process.name.clone(),
                     is_publisher: false,
-                    stopped_at: None,
+                    is_decider: false,
                     awaited_host: host.filter(|_| *bound == UNBOUNDED),
                     witness: process.id.filter(|_| fence.publisher == publisher),
                 });
@@ -248,12 +247,8 @@ impl Session {
             return Vec::new();
         }
         let folded_name = fold_name(&host.name);
-        let describe_exposure = |process: &Process| Exposure {
-            name: process.name.clone(),
-            is_publisher: fold_name(&process.name) == folded_name,
-            stopped_at: None,
-            awaited_host: None,
-            witness: None,
+        let describe_exposure = |process: &Process| {
+            Exposure::from_name(process.name.clone(), fold_name(&process.name) == folded_name)
         };
         let processes = self.earlier_processes.iter().map(|earlier| &earlier.process);
         let mut exposures = Vec::from_iter(processes.map(describe_exposure));
@@ -368,14 +363,14 @@ impl Session {
 
     /// Call it before each command. Converts the fences of earlier rules, and forgets old ones.
     pub(super) fn prepare_fences(&mut self) {
-        if self.rules_version < RulesVersion::V3 {
+        if self.has_quirk(Quirk::LegacyFences) {
             return;
         }
         let fences = self.get_fences();
         if self.fences.replace(fences.clone()).is_none() {
             self.remove_legacy_fences();
         }
-        let retains_running = self.rules_version >= RulesVersion::V4;
+        let retains_running = !self.has_quirk(Quirk::IncompleteFences);
         let is_obsolete = |fence: &Fence, now: SessionTimestamp| {
             fence.find_greatest_bound().0.saturating_add(BOUND_RETENTION_US) < now.0
                 && !(retains_running && fence.may_serve_local_readers())
@@ -406,7 +401,7 @@ impl Session {
         self.fences = Some(Arc::new(retained));
     }
 
-    fn update_fences(
+    pub(super) fn update_fences(
         &mut self,
         is_selected: impl Fn(&Fence) -> bool,
         mut update: impl FnMut(&mut Fence),
@@ -468,85 +463,10 @@ impl Session {
         }
     }
 
-    /// Expires every incarnation. Each other host gets a fence too, because it may have been
-    /// invited and have joined in the lost commands.
-    pub(super) fn fence_lost_history(&mut self) {
-        let is_joined =
-            |host: &HostId| self.members.get(host).is_some_and(|member| member.status.is_joined());
-        let joined_hosts =
-            Vec::from_iter(self.members.keys().filter(|host| is_joined(host)).copied());
-        let may_be_invited = |host: &&HostId| {
-            self.rules_version >= RulesVersion::V4 || self.invitations.contains_key(host)
-        };
-        let hosts = self.manifest.hosts.keys().filter(may_be_invited);
-        let unknown_processes = Vec::from_iter(hosts.filter(|host| !is_joined(host)).map(|id| {
-            let host = &self.manifest.hosts[id];
-            let (process_id, is_relay) =
-                (Some((*id, Incarnation(0))), host.role == HostRole::Relay);
-            (*id, Process { id: process_id, is_relay, ..Process::from_name(&host.name) })
-        }));
-        let revision = self.revision;
-        joined_hosts.iter().for_each(|host| self.set_member_status(*host, MemberStatus::Expired));
-        if self.fences.is_none() {
-            return;
-        }
-        let mut receivers = Vec::from_iter(
-            unknown_processes.iter().map(|(_, process)| (process.clone(), UNBOUNDED)),
-        );
-        self.update_fences(
-            |fence| fence.revision > revision,
-            |fence| fence.receivers.extend_from_slice(&receivers),
-        );
-        receivers.extend(joined_hosts.iter().map(|host| (self.describe_process(*host), UNBOUNDED)));
-        let fences = Arc::make_mut(self.fences.get_or_insert_default());
-        for (host, process) in unknown_processes {
-            let others = receivers.iter().filter(|(other, _)| *other != process).cloned().collect();
-            fences.push(Arc::new(Fence::new(
-                (host, Incarnation(0)),
-                process,
-                revision + 1,
-                others,
-                None,
-            )));
-            merge_oldest_fences(fences, host, self.rules_version);
-        }
-    }
-
-    /// Returns whether an edit of `host` may be missing at another process with its name.
-    pub(crate) fn has_running_predecessor(&self, host: HostId) -> bool {
-        let exposures = self.list_exposures(host, Incarnation(u32::MAX), UNBOUNDED);
-        exposures.iter().any(|exposure| exposure.is_publisher)
-    }
-
-    /// Call it before a process of `host` joins again that had joined with `link_incarnation` while
-    /// another may have run.
-    pub(super) fn record_predecessor(&mut self, host: HostId, link_incarnation: Incarnation) {
-        let is_known = |fence: &Arc<Fence>| fence.process.id == Some((host, link_incarnation));
-        if !self.get_fences().iter().any(is_known) {
-            self.record_unknown_processes(host);
-        }
-    }
-
-    /// Call it when a join does not show which processes of `host` the lost commands had. The fences
-    /// from before the epoch then stand for those too, so only the crew can end them.
-    fn record_unknown_processes(&mut self, host: HostId) {
-        self.remove_process_ids(|process| process.id == Some((host, Incarnation(0))));
-        let epoch_revision = self.epoch_revision;
-        let is_selected = |fence: &Fence| {
-            fence.successor == host
-                && fence.revision <= epoch_revision
-                && fence.sent_through == UNBOUNDED
-        };
-        self.update_fences(is_selected, |fence| {
-            let Process { id, instance, process_id, .. } = &mut fence.process;
-            (*id, *instance, *process_id) = (None, None, None);
-        });
-    }
-
     /// Call it when `host` gets a new invitation. Its next join may then come from another machine,
     /// so it no longer shows that a process without an instance has stopped.
     pub(super) fn record_new_invitation(&mut self, host: HostId) {
-        let has_any_incarnation = self.rules_version >= RulesVersion::V4;
+        let has_any_incarnation = !self.has_quirk(Quirk::IncompleteFences);
         self.remove_process_ids(|process| {
             process.id.is_some_and(|(other, incarnation)| {
                 other == host
@@ -555,7 +475,7 @@ impl Session {
         });
     }
 
-    fn remove_process_ids(&mut self, is_unknown: impl Fn(&Process) -> bool) {
+    pub(super) fn remove_process_ids(&mut self, is_unknown: impl Fn(&Process) -> bool) {
         let is_selected = |fence: &Fence| {
             fence.list_unconfirmed_receivers().chain([&fence.process]).any(&is_unknown)
         };
@@ -660,14 +580,8 @@ impl Session {
             |fence| fence.successor != host && fold_name(&fence.process.name) == folded_name,
             |fence| fence.successor = host,
         );
-        // A process of the lost commands may still run on another machine with the same key.
-        if !is_rejoin && self.rules_version >= RulesVersion::V4 {
-            self.record_unknown_processes(host);
-        } else if !is_rejoin {
-            self.update_fences(
-                |fence| fence.process.id == Some((host, Incarnation(0))),
-                |fence| fence.process.id = None,
-            );
+        if !is_rejoin && self.has_quirk(Quirk::AssumedProcesses) {
+            self.record_first_join(host);
         }
         let has_stopped = |process: &Process| match process.instance {
             _ if process.process_id.is_some_and(|id| exited_ids.contains(&id)) => true,
@@ -714,7 +628,7 @@ fn list_indexes(fences: &[Arc<Fence>], predicate: impl Fn(&Fence) -> bool) -> Ve
     (0..fences.len()).filter(|index| predicate(&fences[*index])).collect()
 }
 
-fn merge_oldest_fences(
+pub(super) fn merge_oldest_fences(
     fences: &mut Vec<Arc<Fence>>,
     publisher: HostId,
     rules_version: RulesVersion,
@@ -729,7 +643,7 @@ fn merge_oldest_fences(
     let merged = Arc::make_mut(&mut fences[indexes[0]]);
     merged.process = Process::from_name(&later.process.name);
     merged.revision = later.revision;
-    merged.lacks_tracks &= later.lacks_tracks || rules_version < RulesVersion::V4;
+    merged.lacks_tracks &= later.lacks_tracks || rules_version.has_quirk(Quirk::IncompleteFences);
     merged.reported_through = merged.reported_through.max(later.reported_through);
     merged.received_through = merged.received_through.max(later.received_through);
     merged.receivers.extend_from_slice(&later.receivers);

@@ -1,18 +1,20 @@
 //! Returns the first result when a request is repeated with its idempotency key.
 //!
-//! A refusal is a result too: an earlier attempt may still be on its way to the log.
+//! A refusal is a result too: an earlier attempt may still be on its way to the log. Results
+//! expire, but a digest of each key remains, so that a later retry is refused. See
+//! `journal/api-retries.md`.
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::encode_wire;
 use trackmesh_protocol::ids::EditId;
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
-use trackmesh_protocol::validation::InvalidValue;
+use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
-use super::{DirectorState, Outcome, Session, SessionId};
+use super::{DirectorState, Outcome, Quirk, Session, SessionId};
 use crate::RulesVersion;
 use crate::command::{Action, Command, CommandError, CommandResult, CrewRequest, Response};
 use crate::request_bounds::validate_key_length;
@@ -22,10 +24,11 @@ const MIN_RETAINED_KEYS: usize = 1024;
 /// Five minutes of requests at the rate limit of a session.
 const MAX_RETAINED_KEYS: usize = 60_000;
 const KEY_RETENTION_US: u64 = 15 * 60 * 1_000_000;
-const V2_MAX_DETACHED_TABLES: usize = 1024;
+/// About 75 MB of a snapshot: 97 days of one request a second.
+const MAX_EXPIRED_KEYS: usize = 1 << 23;
 
 /// The first 128 bits of a SHA-256 hash.
-type Digest = [u64; 2];
+pub(super) type Digest = [u64; 2];
 
 /// What a successful request created.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,17 +85,28 @@ pub(super) struct IdempotencyTable<R: Copy = Receipt> {
     #[serde(default)]
     refusals: OrdMap<Digest, (Digest, Arc<CommandError>)>,
     insertion_order: Vector<(SessionTimestamp, Digest)>,
+    /// The first 64 bits of the digest of each key whose result has been removed.
+    #[serde(default)]
+    expired_keys: OrdSet<u64>,
 }
 
 impl<R: Copy> Default for IdempotencyTable<R> {
     fn default() -> Self {
-        Self { receipts: OrdMap::new(), refusals: OrdMap::new(), insertion_order: Vector::new() }
+        Self {
+            receipts: OrdMap::new(),
+            refusals: OrdMap::new(),
+            insertion_order: Vector::new(),
+            expired_keys: OrdSet::new(),
+        }
     }
 }
 
 impl<R: Copy> IdempotencyTable<R> {
     /// Returns `None` if `key` is unused.
     fn find_result(&self, key: &RequestKey) -> Option<Result<R, CommandError>> {
+        if self.expired_keys.contains(&key.key_digest[0]) {
+            return Some(Err(CommandError::IdempotencyKeyExpired(key.text.to_owned())));
+        }
         let (body_digest, result) = match self.receipts.get(&key.key_digest) {
             Some((body_digest, receipt)) => (body_digest, Ok(*receipt)),
             None => {
@@ -108,6 +122,7 @@ impl<R: Copy> IdempotencyTable<R> {
 
     fn insert_result(
         &mut self,
+        rules_version: RulesVersion,
         now: SessionTimestamp,
         key: &RequestKey,
         result: Result<R, CommandError>,
@@ -125,18 +140,20 @@ impl<R: Copy> IdempotencyTable<R> {
             self.insertion_order.pop_front();
             self.receipts.remove(&oldest_key);
             self.refusals.remove(&oldest_key);
+            if !rules_version.has_quirk(Quirk::ForgottenKeys) {
+                self.expired_keys.insert(oldest_key[0]);
+            }
         }
     }
 }
 
 /// The keys of sessions that have ended, by session name, oldest first. They keep a delayed attempt
-/// from being applied to a later session of that name. `RulesVersion::V2` also adds a table for
-/// each request to a session that does not exist.
+/// from being applied to a later session of that name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct DetachedKeys(Vector<(SessionTimestamp, Digest, Arc<IdempotencyTable>)>);
 
 impl DetachedKeys {
-    fn insert_table(
+    pub fn insert_table(
         &mut self,
         now: SessionTimestamp,
         session: &str,
@@ -169,15 +186,16 @@ impl DirectorState {
     pub(super) fn detach_keys(&mut self, rules_version: RulesVersion, id: SessionId) {
         let (now, session) = (self.clock_floor, &self.sessions[&id]);
         let table = session.idempotency.clone();
-        if rules_version == RulesVersion::V2 {
-            self.detached_keys.insert_table(now, &session.name, table, V2_MAX_DETACHED_TABLES);
-        } else if rules_version >= RulesVersion::V3 && !table.insertion_order.is_empty() {
-            self.detached_keys.insert_table(
-                now,
-                &fold_name(&session.name),
-                table,
-                MAX_RETAINED_KEYS,
-            );
+        if rules_version.has_quirk(Quirk::UnfoldedKeyOwners) {
+            self.detach_legacy_keys(rules_version, &session.name.clone(), table);
+        } else if !table.insertion_order.is_empty() {
+            let name = fold_name(&session.name);
+            if !rules_version.has_quirk(Quirk::ForgottenKeys) {
+                let mut keys = table.expired_keys.clone();
+                keys.extend(table.insertion_order.iter().map(|(_, digest)| digest[0]));
+                self.ended_keys.insert_keys(compute_digest(name.as_bytes()), (now, id), keys);
+            }
+            self.detached_keys.insert_table(now, &name, table, MAX_RETAINED_KEYS);
         }
     }
 
@@ -189,13 +207,25 @@ impl DirectorState {
         key: &RequestKey,
     ) -> Option<Result<Receipt, CommandError>> {
         let find_result = |name: &str| self.detached_keys.find_result(self.clock_floor, name, key);
-        match rules_version {
-            RulesVersion::V1 => None,
-            RulesVersion::V2 => find_result(session),
-            _ => find_result(session).or_else(|| find_result(&fold_name(session))).or_else(|| {
-                self.missing_session_keys.find_result(&key.derive_missing_session_key(session))
-            }),
+        if rules_version.has_quirk(Quirk::UnfoldedKeyOwners) {
+            return find_result(session)
+                .filter(|_| !rules_version.has_quirk(Quirk::UnstoredRefusals));
         }
+        let name = fold_name(session);
+        (find_result(session).or_else(|| find_result(&name)))
+            .or_else(|| {
+                self.missing_session_keys.find_result(&key.derive_missing_session_key(session))
+            })
+            .or_else(|| {
+                let expiry = SessionTimestamp(self.clock_floor.0.saturating_sub(KEY_RETENTION_US));
+                let name = compute_digest(name.as_bytes());
+                // Before that expiry, another request may have used the key in the current session.
+                let is_expired = self.ended_keys.contains_key(name, expiry, key.key_digest[0])
+                    && self
+                        .find_session(session)
+                        .is_none_or(|it| it.idempotency.find_result(key).is_none());
+                is_expired.then(|| Err(CommandError::IdempotencyKeyExpired(key.text.to_owned())))
+            })
     }
 
     /// Applies `action` unless `key` has a result.
@@ -210,13 +240,15 @@ impl DirectorState {
             Action::CreateInvitation { session, .. }
             | Action::RevokeInvitation { session, .. }
             | Action::ConfirmStopped { session, .. } => {
-                Some(session).filter(|_| command.rules_version >= RulesVersion::V3)
+                Some(session).filter(|_| !command.rules_version.has_quirk(Quirk::UnfoldedKeyOwners))
             }
             _ => None,
         };
         // Earlier rules stored the keys of all invitations in this table.
         match self.idempotency.find_result(key) {
-            Some(Err(CommandError::IdempotencyConflict(_))) if key_owner.is_some() => {}
+            Some(Err(
+                CommandError::IdempotencyConflict(_) | CommandError::IdempotencyKeyExpired(_),
+            )) if key_owner.is_some() => {}
             Some(result) => return Ok((Response::AppliedOnce { nonce: result? }, None)),
             None => {}
         }
@@ -230,8 +262,13 @@ impl DirectorState {
             );
         }
         let outcome = self.apply_action(self.clock_floor, &command);
-        if outcome.is_ok() || command.rules_version >= RulesVersion::V2 {
-            self.idempotency.insert_result(self.clock_floor, key, outcome.clone().map(|_| nonce));
+        if outcome.is_ok() || !command.rules_version.has_quirk(Quirk::UnstoredRefusals) {
+            self.idempotency.insert_result(
+                command.rules_version,
+                self.clock_floor,
+                key,
+                outcome.clone().map(|_| nonce),
+            );
         }
         Ok((Response::AppliedOnce { nonce }, outcome?.1))
     }
@@ -281,7 +318,8 @@ impl DirectorState {
         let options = [request.keep_priorities, request.keep_edits];
         let key = &match &request.fingerprint {
             Some(fingerprint) => RequestKey::new(key, fingerprint)?,
-            None if rules_version >= RulesVersion::V4 && options.contains(&true) => {
+            None if request.end_edits => RequestKey::new(key, &(body, options, "end_edits"))?,
+            None if !rules_version.has_quirk(Quirk::UnboundOptions) && options.contains(&true) => {
                 RequestKey::new(key, body)?.bind_options(&options)
             }
             None => RequestKey::new(key, body)?,
@@ -291,18 +329,23 @@ impl DirectorState {
         }
         let session = self.find_session(&request.session);
         let stored_result = session.and_then(|session| session.idempotency.find_result(key));
-        let stores_refusal = rules_version >= RulesVersion::V2 && stored_result.is_none();
+        if stored_result.is_none() && !command.action.is_exempt_from_limits() {
+            let key_count = session.map_or(0, |session| session.idempotency.expired_keys.len());
+            validate_range("idempotency_key_count", key_count, 0..=MAX_EXPIRED_KEYS)?;
+        }
+        let stores_refusal =
+            !rules_version.has_quirk(Quirk::UnstoredRefusals) && stored_result.is_none();
         let mut outcome = id.and_then(|id| {
             self.update_session(command, id, |session| {
                 let receipt = stored_result.unwrap_or_else(|| {
                     let receipt = apply(session)?;
-                    session.idempotency.insert_result(now, key, Ok(receipt));
+                    session.idempotency.insert_result(rules_version, now, key, Ok(receipt));
                     Ok(receipt)
                 })?;
                 build_response(Some(session), receipt)
             })
         });
-        if rules_version >= RulesVersion::V3 {
+        if !rules_version.has_quirk(Quirk::UntruncatedRefusals) {
             outcome = outcome.map_err(CommandError::truncate_texts);
         }
         if stores_refusal && let Err(error) = &outcome {
@@ -323,17 +366,23 @@ impl DirectorState {
     ) {
         let now = self.clock_floor;
         if let Some(id) = self.session_ids.get(session) {
-            Arc::make_mut(&mut self.sessions[id]).idempotency.insert_result(now, key, result);
-        } else if rules_version >= RulesVersion::V3 {
+            Arc::make_mut(&mut self.sessions[id]).idempotency.insert_result(
+                rules_version,
+                now,
+                key,
+                result,
+            );
+        } else if !rules_version.has_quirk(Quirk::UnfoldedKeyOwners) {
             self.missing_session_keys.insert_result(
+                rules_version,
                 now,
                 &key.derive_missing_session_key(session),
                 result,
             );
         } else {
             let mut table = IdempotencyTable::default();
-            table.insert_result(now, key, result);
-            self.detached_keys.insert_table(now, session, table, V2_MAX_DETACHED_TABLES);
+            table.insert_result(rules_version, now, key, result);
+            self.detach_legacy_keys(rules_version, session, table);
         }
     }
 }

@@ -15,9 +15,8 @@ use trackmesh_protocol::proxy::ProxyKeys;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
-use super::legacy_fences::LegacyFence;
-use super::{Audience, Session};
-use crate::RulesVersion;
+use super::migration::LegacyFence;
+use super::{Audience, Quirk, Session};
 use crate::command::{
     CommandError, CommandResult, HostCredentials, MemberChange, MemberUpdate, Response,
 };
@@ -62,6 +61,9 @@ pub struct Member {
     /// Ended incarnations whose fences are forgotten may have sent frames up to this timestamp.
     #[serde(default)]
     pub(super) forgotten_through: Option<SessionTimestamp>,
+    /// That of the join.
+    #[serde(default)]
+    pub(super) control_version: u32,
 }
 
 impl Member {
@@ -125,6 +127,9 @@ pub(super) struct StoredInvitation {
     expires_at: SessionTimestamp,
     /// The credentials of the first use.
     bound_to: Option<HostCredentials>,
+    /// See `Session::get_other_release`.
+    #[serde(default)]
+    pub other_release: Option<String>,
 }
 
 impl Session {
@@ -155,9 +160,7 @@ impl Session {
         let (host, invitation) =
             invitations.find(|(_, invitation)| invitation.hash == credentials.invitation_hash)?;
         let reason = match &invitation.bound_to {
-            Some(bound) if bound != credentials => {
-                "the invitation was already used with another host key".to_owned()
-            }
+            Some(bound) if bound != credentials => Rejection::KEY_MISMATCH_REASON.to_owned(),
             None if first_use_at >= Some(invitation.expires_at) => {
                 format!("the invitation expired at timestamp_us={}", invitation.expires_at)
             }
@@ -189,17 +192,29 @@ impl Session {
             let reason = format!("must be later than timestamp_us={}", self.updated_at);
             return Err(InvalidValue::new("expires_at_us", expires_at.0, reason).into());
         }
+        self.replace_invitation(host, hash, expires_at);
+        Ok(Response::Done)
+    }
+
+    pub(super) fn replace_invitation(
+        &mut self,
+        host: HostId,
+        hash: SecretHash,
+        expires_at: SessionTimestamp,
+    ) {
         self.set_member_status(host, MemberStatus::Revoked);
         self.record_new_invitation(host);
-        let invitation = StoredInvitation { hash, expires_at, bound_to: None };
-        Arc::make_mut(&mut self.invitations).insert(host, invitation);
-        Ok(Response::Done)
+        let invitation = StoredInvitation { hash, expires_at, bound_to: None, other_release: None };
+        if Arc::make_mut(&mut self.invitations).insert(host, invitation).is_some() {
+            self.announce_revocation();
+        }
     }
 
     pub(super) fn revoke_invitation(&mut self, host_name: &str) -> CommandResult {
         let host = self.resolve_host(host_name)?;
         Arc::make_mut(&mut self.invitations).remove(&host);
         self.set_member_status(host, MemberStatus::Revoked);
+        self.announce_revocation();
         Ok(Response::Done)
     }
 
@@ -207,7 +222,7 @@ impl Session {
         &mut self,
         credentials: &HostCredentials,
         nonce: u64,
-        (instance, process_history): (Option<InstanceId>, &ProcessHistory),
+        (instance, process_history, control_version): (Option<InstanceId>, &ProcessHistory, u32),
         addresses: &[SocketAddr],
         retained: Option<&RetainedState>,
         started_at: Option<SessionTimestamp>,
@@ -253,22 +268,23 @@ impl Session {
             started_at,
             renewal_count: 0,
             is_publisher_unavailable: false,
-            is_relay: has_fences && self.manifest.hosts[&host].role == HostRole::Relay,
+            is_relay: has_fences && self.manifest.hosts[&host].role != HostRole::Performer,
             joined_revision: if has_fences { self.revision } else { 0 },
             forgotten_through: None,
+            control_version,
         };
         Arc::make_mut(&mut self.members).insert(host, member);
         // The fences from before an epoch also stand for the processes of the lost commands.
-        if self.rules_version >= RulesVersion::V5
+        if !self.has_quirk(Quirk::IgnoredFinalTimestamps)
             && let Some(RetainedState { checkpoint, final_timestamps, .. }) = retained
             && !self.is_of_earlier_epoch(checkpoint)
         {
             self.record_exit(host, checkpoint.incarnation, Some(*final_timestamps));
         }
         self.record_join(host, retained.is_some(), &process_history.exited_ids);
-        Arc::make_mut(&mut self.invitations)
-            .entry(host)
-            .and_modify(|invitation| invitation.bound_to = Some(*credentials));
+        Arc::make_mut(&mut self.invitations).entry(host).and_modify(|invitation| {
+            (invitation.bound_to, invitation.other_release) = (Some(*credentials), None)
+        });
         self.announce_peer(host);
         Ok(Response::Done)
     }
@@ -315,7 +331,8 @@ impl Session {
     }
 
     fn resolve_host(&self, name: &str) -> Result<HostId, CommandError> {
-        self.manifest.find_host(name).ok_or_else(|| CommandError::not_found("host", name))
+        let host = self.manifest.find_host(name).filter(|id| !self.pool_relays.contains_key(id));
+        host.ok_or_else(|| CommandError::not_found("host", name))
     }
 
     /// Returns whether a process has joined with the current invitation of `host`.
@@ -325,7 +342,7 @@ impl Session {
 
     pub(super) fn set_member_status(&mut self, host: HostId, status: MemberStatus) {
         // The crew sees an expired member without its invitation as revoked.
-        if self.rules_version >= RulesVersion::V4
+        if !self.has_quirk(Quirk::UnannouncedRevocations)
             && status == MemberStatus::Revoked
             && self.members.get(&host).is_some_and(|member| member.status == MemberStatus::Expired)
         {

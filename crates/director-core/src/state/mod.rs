@@ -5,21 +5,24 @@
 
 mod bounded_log;
 mod changes;
-mod credential_merge;
 mod earlier_processes;
 mod edit_store;
 mod edits;
+mod ended_keys;
 mod ended_sessions;
 mod epoch;
 mod fences;
 mod idempotency;
-mod legacy_fences;
+mod incident_log;
 mod membership;
+mod migration;
+mod other_releases;
 mod packed_operations;
+mod pool;
 #[cfg(test)]
 mod request_tests;
+mod restore;
 mod retained_edits;
-mod revocations;
 mod session;
 #[cfg(test)]
 mod tests;
@@ -40,9 +43,11 @@ pub(crate) use self::changes::validate_growth;
 pub use self::edit_store::{EditRecord, EditStore};
 pub use self::ended_sessions::EndedSession;
 use self::idempotency::RequestKey;
+pub use self::incident_log::{IncidentLog, IncidentRecord, IncidentReport};
 pub use self::membership::{Member, MemberStatus, Uplink};
+pub(crate) use self::migration::Quirk;
 pub use self::packed_operations::PackedOperations;
-pub use self::revocations::{Revocation, RevocationGap, RevocationSource};
+pub use self::pool::{PoolChange, PoolRelay};
 pub use self::session::{Audience, ChangeRecord, LoggedUpdate, Session, SessionId};
 pub use self::token::{CrewToken, Role};
 use crate::command::{Action, Command, CommandError, CommandResult, Response};
@@ -66,13 +71,15 @@ pub struct DirectorState {
     idempotency: idempotency::IdempotencyTable<[u64; 2]>,
     #[serde(default)]
     detached_keys: idempotency::DetachedKeys,
+    #[serde(default)]
+    ended_keys: ended_keys::EndedKeys,
     /// The refusals of requests for sessions that did not exist.
     #[serde(default)]
     missing_session_keys: idempotency::IdempotencyTable,
     #[serde(default)]
     detached_processes: earlier_processes::DetachedProcesses,
     #[serde(default)]
-    detached_fenced_names: earlier_processes::DetachedFencedNames,
+    detached_fenced_names: migration::DetachedFencedNames,
     clock_floor: SessionTimestamp,
     #[serde(default)]
     signer: CheckpointSigner,
@@ -80,9 +87,7 @@ pub struct DirectorState {
     #[serde(default)]
     is_restored: bool,
     #[serde(default)]
-    lineage: credential_merge::Lineage,
-    #[serde(default)]
-    revocations: revocations::RevocationLog,
+    suspension: restore::Suspension,
 }
 
 /// A response, and the session that the command concerned.
@@ -119,17 +124,18 @@ impl DirectorState {
     /// An error changes nothing but the clock floor, the rules version and an idempotency key.
     pub fn apply_command(&mut self, command: &Command) -> (CommandResult, Option<SessionId>) {
         self.clock_floor = self.clock_floor.max(command.timestamp);
-        self.rules_version = self.rules_version.max(command.rules_version);
+        self.migrate_state(command.rules_version);
         match self.apply_action(self.clock_floor, command) {
             Ok((response, session)) => (Ok(response), session),
             Err(error) => (Err(error), None),
         }
     }
 
-    /// Fails if `token_hash` is present and belongs to no stored token.
+    /// Fails if `token_hash` is present and belongs to no stored token, or to a suspended one.
     pub fn check_token(&self, token_hash: Option<SecretHash>) -> Result<(), CommandError> {
         match token_hash {
             Some(hash) if self.find_token(&hash).is_none() => Err(CommandError::UnknownToken),
+            Some(hash) if self.is_suspended(&hash) => Err(CommandError::RestoreUnconfirmed),
             _ => Ok(()),
         }
     }
@@ -148,7 +154,9 @@ impl DirectorState {
                 validate_new_name(command, "token", &token.name, names)?;
                 self.create_token(*hash, token)
             }
-            Action::RevokeToken { name } => self.revoke_token(command, name),
+            Action::RevokeToken { name } => self.revoke_token(command, name, false),
+            Action::RevokeRelay { name } => self.revoke_token(command, name, true),
+            Action::UpdatePool { session, changes } => self.update_pool(command, *session, changes),
             Action::CreateInvitation { session, host, hash, expires_at } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
                     let host = session.spell_name(Session::spell_host, host);
@@ -178,7 +186,7 @@ impl DirectorState {
                 self.apply_request_once(command, request, &(track, target, operation), |session| {
                     let now_us =
                         command.timestamp.0.saturating_add_signed(*publisher_clock_lead_us);
-                    let target = edits::resolve_target(*target, SessionTimestamp(now_us))?;
+                    let target = (*target, SessionTimestamp(now_us));
                     let track = session.spell_name(Session::spell_track, track);
                     session.submit_edit(&request.author, &track, target, *operation)
                 })
@@ -192,32 +200,42 @@ impl DirectorState {
                 retained,
                 started_at,
                 process_history,
+                control_version,
             } => {
                 let id = self.resolve_session(session).map_err(|_| Rejection::Removed)?;
+                if let Some(outcome) =
+                    self.suspend_join(command, id, credentials, retained.as_deref())
+                {
+                    return outcome;
+                }
                 self.update_session(command, id, |session| {
                     session.join_host(
                         credentials,
                         *nonce,
-                        (*instance, process_history),
+                        (*instance, process_history, *control_version),
                         addresses,
                         retained.as_deref(),
                         *started_at,
                     )
                 })
             }
+            Action::ReportRelease { session, invitation_hash, release, control_version } => self
+                .update_session(command, *session, |session| {
+                    session.record_other_release(*invitation_hash, release, *control_version)
+                }),
             Action::StartGroup { start_id, signer } => {
                 self.start_group(command.rules_version, *start_id, *signer);
                 Ok((Response::Done, None))
             }
-            Action::StartEpoch { session, host, checkpoint, has_conflicting_update } => self
-                .update_session(command, *session, |session| {
-                    if session.is_behind_host(*host, checkpoint, *has_conflicting_update) {
-                        session.start_epoch_after(checkpoint);
-                    }
-                    Ok(Response::Done)
-                }),
+            Action::StartEpoch { session, host, checkpoint, has_conflicting_update } => {
+                self.record_rollback(command, *session, *host, checkpoint, *has_conflicting_update)
+            }
+            Action::ConfirmRestore => {
+                self.confirm_restore();
+                Ok((Response::Done, None))
+            }
             Action::UpdateMembers { session, updates }
-                if command.rules_version >= RulesVersion::V4
+                if !command.rules_version.has_quirk(Quirk::ForgottenDeletedSessions)
                     && !self.sessions.contains_key(session) =>
             {
                 self.record_earlier_exits(command, *session, updates)
@@ -231,6 +249,12 @@ impl DirectorState {
             Action::CommitPlan { session, delta, uplinks } => {
                 self.update_session(command, *session, |session| {
                     session.commit_plan(delta, uplinks)
+                })
+            }
+            Action::SaveIncidents { session, reports } => {
+                self.update_session(command, *session, |session| {
+                    session.save_incidents(reports);
+                    Ok(Response::Done)
                 })
             }
             Action::SettleEdit { session, edit, verdict, witnesses } => {
@@ -260,7 +284,7 @@ impl DirectorState {
         session.rules_version = command.rules_version;
         session.prepare_fences();
         let response = update(&mut session)?;
-        self.record_revoked_invitations(command.rules_version, id, Some(&session));
+        session.log_transitions(current);
         self.sessions.insert(id, Arc::new(session));
         Ok((response, Some(id)))
     }
@@ -279,6 +303,7 @@ impl DirectorState {
             created_at: now,
             updated_at: now,
             signer: self.signer,
+            is_restore_unconfirmed: self.is_restore_unconfirmed(),
             earlier_processes: self.take_detached_processes(name),
             ..Session::default()
         };
@@ -291,15 +316,14 @@ impl DirectorState {
     fn end_session(&mut self, command: &Command, name: &str) -> Outcome {
         let id = self.resolve_session(name)?;
         self.detach_keys(command.rules_version, id);
-        if command.rules_version >= RulesVersion::V4 {
+        if !command.rules_version.has_quirk(Quirk::ForgottenDeletedSessions) {
             self.detach_processes(id);
         }
         self.record_ended_session(id);
-        self.record_revoked_invitations(command.rules_version, id, None);
         self.session_ids.remove(name);
         self.sessions.remove(&id);
-        let hashes = self.remove_tokens(|token| token.role.get_session() == Some(name));
-        self.record_revocations(command.rules_version, hashes);
+        self.remove_tokens(|token| token.role.get_session() == Some(name));
+        self.announce_token_revocation(command);
         Ok((Response::Done, Some(id)))
     }
 
@@ -316,21 +340,22 @@ impl DirectorState {
         Ok((Response::Done, None))
     }
 
-    fn revoke_token(&mut self, command: &Command, name: &str) -> Outcome {
-        let hashes = self.remove_tokens(|token| token.name == name);
-        if hashes.is_empty() {
-            return Err(CommandError::not_found("token", name));
+    fn revoke_token(&mut self, command: &Command, name: &str, is_relay: bool) -> Outcome {
+        let is_selected =
+            |token: &CrewToken| token.name == name && (token.role == Role::Relay) == is_relay;
+        if self.remove_tokens(is_selected) == 0 {
+            return Err(CommandError::not_found(if is_relay { "relay" } else { "token" }, name));
         }
-        self.record_revocations(command.rules_version, hashes);
+        self.announce_token_revocation(command);
+        self.remove_revoked_relays(command);
         Ok((Response::Done, None))
     }
 
-    /// Returns the hashes of the removed tokens.
-    fn remove_tokens(&mut self, predicate: impl Fn(&CrewToken) -> bool) -> Vec<SecretHash> {
+    /// Returns the number of removed tokens.
+    fn remove_tokens(&mut self, predicate: impl Fn(&CrewToken) -> bool) -> usize {
         let tokens = self.tokens.iter().filter(|(_, token)| predicate(token));
         let hashes = Vec::from_iter(tokens.map(|(hash, _)| *hash));
-        hashes.iter().for_each(|hash| drop(self.tokens.remove(hash)));
-        hashes
+        hashes.iter().filter_map(|hash| self.tokens.remove(hash)).count()
     }
 }
 
@@ -341,7 +366,7 @@ fn validate_new_name<'a>(
     name: &str,
     mut existing_names: impl Iterator<Item = &'a str>,
 ) -> Result<(), CommandError> {
-    if command.rules_version < RulesVersion::V2 {
+    if command.rules_version.has_quirk(Quirk::UncheckedRequests) {
         return Ok(());
     }
     validate_visible_name(parameter, name)?;

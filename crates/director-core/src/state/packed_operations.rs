@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::operation::Operation;
 
+use super::Quirk;
 use crate::RulesVersion;
 
 const BYTES_PER_WEIGHT: usize = 4096;
@@ -17,7 +18,11 @@ pub struct PackedOperations(Box<[u8]>);
 impl PackedOperations {
     /// Returns what the size of the operations adds to their weight in the history.
     pub(super) fn count_size_weight(&self, rules_version: RulesVersion) -> usize {
-        if rules_version < RulesVersion::V2 { 0 } else { self.0.len() / BYTES_PER_WEIGHT }
+        if rules_version.has_quirk(Quirk::UncheckedRequests) {
+            0
+        } else {
+            self.0.len() / BYTES_PER_WEIGHT
+        }
     }
 }
 

@@ -2,7 +2,9 @@
 
 use serde_json::{Value, json};
 use trackmesh_protocol::codec::{decode, encode_stored};
+use trackmesh_protocol::control::DirectorMessage;
 use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::manifest::TrackKind;
 
 use super::*;
 use crate::test_harness::*;
@@ -69,6 +71,32 @@ fn a_delayed_attempt_does_not_change_a_later_session_of_the_same_name() {
         replica.apply_action(add_host("saved", "mio")),
         Ok(Response::Changed { version: 1 })
     );
+}
+
+#[test]
+fn a_retry_changes_no_later_session_of_the_same_name_at_any_age() {
+    let mut replica = Replica::new(0);
+    let add_host =
+        |key, host| create_change(Some(key), None, json!([{"op": "add_host", "host": host}]));
+    let recreate_session = |replica: &mut Replica| {
+        replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+        replica.apply_action(create_session_action(SESSION_NAME)).unwrap();
+    };
+    replica.apply_action(add_host("retried", "aoi")).unwrap();
+    replica.apply_action(add_host("reused", "ren")).unwrap();
+    recreate_session(&mut replica);
+    let first_result = replica.apply_action(add_host("reused", "mio"));
+    replica.timestamp.0 += 3600 * SECOND_US;
+    assert_eq!(replica.apply_action(add_host("reused", "mio")), first_result);
+    for _ in 0..3 {
+        replica.state = decode(&encode_stored(&replica.state)).unwrap();
+        let result = replica.apply_action(add_host("retried", "aoi"));
+        assert_eq!(result, Err(CommandError::IdempotencyKeyExpired("retried".into())));
+        assert_eq!(replica.get_session().manifest.find_host("aoi"), None);
+        recreate_session(&mut replica);
+        replica.timestamp.0 += 7 * 24 * 3600 * SECOND_US;
+    }
+    assert_eq!(replica.apply_action(add_host("new", "aoi")), Ok(Response::Changed { version: 1 }));
 }
 
 #[test]
@@ -305,5 +333,91 @@ fn a_key_that_kept_priorities_is_refused_for_a_change_that_sets_them() {
         replica.rules_version = RulesVersion::V4;
         assert_eq!(replica.apply_action(keeping), Ok(expected));
         assert_eq!(replica.apply_action(plain).is_err(), is_refused);
+    }
+}
+
+#[test]
+fn a_change_ends_an_uncleared_edit_only_with_end_edits() {
+    let remove_track = json!({"op": "remove_track", "track": "h0/video"});
+    let add_track =
+        json!({"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 1});
+    for operations in
+        [json!([remove_track, add_track]), json!([{"op": "remove_host", "host": "h0"}])]
+    {
+        let mut replica = Replica::new(2);
+        replica.connect_host(&create_join(0, 0)).unwrap();
+        replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        let mut action = create_change(Some("key"), None, operations.clone());
+        let expected = Err(CommandError::EditsInForce("h0/video".into()));
+        assert_eq!(replica.apply_action(action.clone()), expected);
+
+        let Action::ChangeManifest { request, .. } = &mut action else { unreachable!() };
+        request.end_edits = true;
+        assert_eq!(
+            replica.apply_action(action),
+            Err(CommandError::IdempotencyConflict("key".into()))
+        );
+        let mut earlier = Replica { rules_version: RulesVersion::V5, ..replica.clone() };
+        try_change(&mut earlier, operations.clone()).unwrap();
+        replica.change_manifest(operations);
+    }
+}
+
+#[test]
+fn a_publisher_that_joins_learns_when_its_hidden_track_was_removed() {
+    let mut replica = Replica::new(2);
+    replica.connect_host(&create_join(0, 0)).unwrap();
+    replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    replica.change_manifest(json!([
+        {"op": "remove_track", "track": "h0/video"},
+        {"op": "remove_track", "track": "h1/video"},
+    ]));
+    replica.state = decode(&encode_stored(&replica.state)).unwrap();
+    for (index, expected) in [(0, vec![(TrackKind::Video, replica.timestamp)]), (1, Vec::new())] {
+        let mut connection = replica.connect_host(&create_join(index, 1)).unwrap();
+        let messages = replica.drain_messages(&mut connection);
+        let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
+        assert_eq!(Vec::from_iter(snapshot.hidden_until.clone()), expected);
+    }
+}
+
+#[test]
+fn a_publisher_that_joins_learns_when_its_break_ended() {
+    let mut replica = Replica::new(2);
+    for index in 0..2 {
+        replica.connect_host(&create_join(index, 0)).unwrap();
+    }
+    replica.change_manifest(json!([{"op": "start_break"}]));
+    replica.change_manifest(json!([{"op": "end_break", "host": "h0"}]));
+    for (index, expected) in [(0, vec![(TrackKind::Audio, replica.timestamp)]), (1, Vec::new())] {
+        let mut connection = replica.connect_host(&create_join(index, 1)).unwrap();
+        let messages = replica.drain_messages(&mut connection);
+        let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
+        assert_eq!(Vec::from_iter(snapshot.hidden_until.clone()), expected);
+    }
+}
+
+#[test]
+fn a_retry_is_refused_once_its_result_has_expired() {
+    let create_keyed_change =
+        |key: &str| create_change(Some(key), None, create_subscribe_operations());
+    let create_keyed_session = |key: &str| Action::ApplyOnce {
+        idempotency_key: key.into(),
+        request_hash: SecretHash([0; 32]),
+        nonce: [0; 2],
+        action: Box::new(create_session_action(key)),
+    };
+    let builders: [&dyn Fn(&str) -> Action; 2] = [&create_keyed_change, &create_keyed_session];
+    for create_action in builders {
+        let mut replica = Replica::new(2);
+        for index in 0..1100 {
+            replica.timestamp.0 += 3600 * SECOND_US;
+            replica.apply_action(create_action(&index.to_string())).unwrap();
+        }
+        replica.state = decode(&encode_stored(&replica.state)).unwrap();
+        let expected = encode_stored(&replica.state);
+        let result = replica.apply_action(create_action("0"));
+        assert_eq!(result, Err(CommandError::IdempotencyKeyExpired("0".into())));
+        assert!(encode_stored(&replica.state) == expected);
     }
 }

@@ -12,8 +12,7 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::name::fold_name;
 
 use super::epoch::EPOCH_AUTHOR;
-use super::{Audience, EditRecord, Session};
-use crate::RulesVersion;
+use super::{Audience, EditRecord, Quirk, Session};
 
 impl Session {
     /// Reinstates the retained edits of each track that the manifest has.
@@ -25,7 +24,7 @@ impl Session {
         let mut by_host = std::mem::take(&mut self.recovery.retained_edits);
         for (id, track) in &manifest.tracks {
             if let Some(tracks) = by_host.get_mut(&track.publisher)
-                && let Some(name) = match self.rules_version >= RulesVersion::V4 {
+                && let Some(name) = match !self.has_quirk(Quirk::LiteralRetainedEdits) {
                     true => (tracks.iter().find(|(name, edits)| edits.belongs_to(name, track)))
                         .map(|(name, _)| name.clone()),
                     false => Some(track.local_name().to_owned()),
@@ -47,7 +46,7 @@ impl Session {
         publisher: HostId,
         retained: &RetainedState,
     ) {
-        if self.rules_version < RulesVersion::V4 {
+        if self.has_quirk(Quirk::LiteralRetainedEdits) {
             return;
         }
         let manifest = self.manifest.clone();
@@ -84,7 +83,7 @@ impl Session {
             if let Some(&clear @ Edit { track, .. }) = clears.get(&edit.id)
                 && self.find_operation(track, edit.id) == Some(edit.operation)
             {
-                if self.rules_version >= RulesVersion::V4 {
+                if !self.has_quirk(Quirk::LiteralRetainedEdits) {
                     self.edits.discard_edits(vec![clear]);
                     if self.edits.find_active(track, edit.id).is_some()
                         && self.edits.find_latest_clear(track, edit.id).is_none()
@@ -118,6 +117,7 @@ impl Session {
                 target: Some(target),
                 operation,
                 verdict: Verdict::Indeterminate { target },
+                min_target: None,
             });
         }
     }
@@ -153,7 +153,7 @@ impl Session {
         if let Verdict::Indeterminate { target } = edit.verdict {
             record.exposed_hosts = self.list_exposed_hosts(&record, target, &[]);
         }
-        self.edits.upsert(self.updated_at, record);
+        self.edits.upsert(self.rules_version, self.updated_at, record);
         self.log_update(Audience::Host(publisher), SessionUpdate::EditChanged(edit));
     }
 }

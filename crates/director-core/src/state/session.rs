@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
-use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::name::ExpandedNames;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
@@ -20,7 +21,10 @@ use super::epoch::RecoveryState;
 use super::fences::Fences;
 use super::idempotency::{IdempotencyTable, Receipt};
 use super::membership::StoredInvitation;
-use super::{BoundedLog, EditStore, Member, MemberStatus, PackedOperations, Uplink};
+use super::pool::{PoolLoadCache, PoolRelay};
+use super::{
+    BoundedLog, EditStore, IncidentLog, Member, MemberStatus, PackedOperations, Quirk, Uplink,
+};
 use crate::command::{CommandError, CommandResult, Response};
 use crate::rate_limit::RequestLimit;
 use crate::{CheckpointSigner, RulesVersion};
@@ -79,21 +83,35 @@ pub struct Session {
     /// That of the group.
     #[serde(default)]
     pub(crate) signer: CheckpointSigner,
-    /// `None` until the first command of `RulesVersion::V3`.
+    /// That of the group.
+    #[serde(default)]
+    pub is_restore_unconfirmed: bool,
+    /// `None` until the first command without `Quirk::LegacyFences`.
     #[serde(default)]
     pub(super) fences: Option<Fences>,
     /// Those of deleted sessions with the same name, and of lost commands.
     #[serde(default)]
     pub(super) earlier_processes: EarlierProcesses,
     pub edits: EditStore,
+    /// See `HostSnapshot::hidden_until`.
+    #[serde(default)]
+    pub(crate) hidden_until: OrdMap<HostId, BTreeMap<TrackKind, SessionTimestamp>>,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
+    /// No host receives it, and a change has no revision.
+    #[serde(default)]
+    pub incidents: Arc<IncidentLog>,
     /// The index of the latest update.
     pub revision: u64,
     /// Indexed by revision. Not stored: a host that needs a missing update receives a snapshot.
     #[serde(skip)]
     pub updates: BoundedLog<LoggedUpdate, MAX_UPDATE_WEIGHT>,
     pub(super) invitations: Arc<BTreeMap<HostId, StoredInvitation>>,
+    /// The hosts of `manifest` that are pool relays.
+    #[serde(default)]
+    pub pool_relays: OrdMap<HostId, PoolRelay>,
+    #[serde(skip)]
+    pub(super) pool_load_cache: PoolLoadCache,
     pub(super) idempotency: IdempotencyTable,
     /// Not stored: only admission reads it, never a command.
     #[serde(skip)]
@@ -181,7 +199,7 @@ impl Session {
 
     /// Records a change that no host needs to know.
     pub(super) fn advance_revision(&mut self) {
-        if self.rules_version >= RulesVersion::V3 {
+        if !self.has_quirk(Quirk::SparseRevisions) {
             self.log_update(Audience::None, SessionUpdate::EditsChanged(Vec::new()));
         }
     }
@@ -194,6 +212,7 @@ impl Session {
             SessionUpdate::EditsChanged(edits) => edits.len(),
             SessionUpdate::PeerChanged { .. }
             | SessionUpdate::HiddenPeerChanged { .. }
+            | SessionUpdate::PoolRelayChanged { .. }
             | SessionUpdate::EditChanged(_) => 0,
         };
         self.revision += 1;
@@ -213,19 +232,13 @@ impl Session {
         expected_version: Option<u64>,
     ) -> Result<Receipt, CommandError> {
         let mut manifest = self.derive_manifest(operations, expected_version)?;
-        manifest.hosts_on_scene.take_if(|_| self.rules_version < RulesVersion::V3);
+        manifest.hosts_on_scene.take_if(|_| self.has_quirk(Quirk::NoDerivedNames));
         let manifest = Arc::new(manifest);
         let (previous_version, version) = (self.manifest.version, manifest.version);
         let cost = self.manifest.estimate_change_cost(operations);
         self.saved_requests.record_request(self.updated_at, cost);
         if operations.iter().any(|operation| matches!(operation, Operation::RemoveHost { .. })) {
-            self.record_removals(|host| !manifest.hosts.contains_key(&host));
-            let members = Arc::make_mut(&mut self.members);
-            for (_, member) in members.extract_if(.., |id, _| !manifest.hosts.contains_key(id)) {
-                self.removed_incarnation =
-                    self.removed_incarnation.max(member.get_publisher_incarnation());
-            }
-            Arc::make_mut(&mut self.invitations).retain(|id, _| manifest.hosts.contains_key(id));
+            self.remove_members(|host| !manifest.hosts.contains_key(&host));
         }
         self.record_added_performers(&manifest);
         self.edits.prune_removed_tracks(&manifest);
@@ -247,6 +260,18 @@ impl Session {
         self.log_update(Audience::All, update);
         self.reinstate_edits();
         Ok(Receipt::Change { version })
+    }
+
+    /// Call it before the hosts for which `is_removed` holds leave the manifest.
+    pub(super) fn remove_members(&mut self, is_removed: impl Fn(HostId) -> bool) {
+        self.record_removals(&is_removed);
+        let members = Arc::make_mut(&mut self.members);
+        for (id, member) in members.extract_if(.., |id, _| is_removed(*id)) {
+            self.removed_incarnation =
+                self.removed_incarnation.max(member.get_publisher_incarnation());
+            self.hidden_until.remove(&id);
+        }
+        Arc::make_mut(&mut self.invitations).retain(|id, _| !is_removed(*id));
     }
 
     /// Accepts a delta planned from an older manifest, because under continuous changes every

@@ -111,6 +111,23 @@ fn invalid_edit_names_its_parameter() {
 }
 
 #[test]
+fn the_last_old_clear_of_hidden_content_stays_active() {
+    let mut replica = create_replica_with_publisher();
+    for operation in [EditOperation::Blank, EditOperation::Mask(Region::default())] {
+        let edit_id = accept_edit(&mut replica, None, operation).id;
+        replica.timestamp.0 += SECOND_US;
+        accept_edit(&mut replica, None, EditOperation::Clear { edit_id });
+    }
+    // This edit is canceled at its start, and so hides nothing.
+    let edit_id = accept_edit(&mut replica, None, EditOperation::Blank).id;
+    accept_edit(&mut replica, None, EditOperation::Clear { edit_id });
+    replica.timestamp.0 += 60 * SECOND_US;
+    let track = accept_edit(&mut replica, None, EditOperation::Blank).track;
+    let ids = replica.get_session().edits.list_active(track).map(|edit| edit.id.0);
+    assert_eq!(Vec::from_iter(ids), [3, 4, 7]);
+}
+
+#[test]
 fn track_at_edit_limit_accepts_a_mute_and_a_clear() {
     let mut replica = create_replica_with_publisher();
     let gain = EditOperation::Gain { gain_db: -1.0 };
@@ -212,7 +229,14 @@ fn an_edit_for_a_down_publisher_is_sent_unless_the_first_rules_apply() {
             .for_each(|member| member.status = MemberStatus::Down);
         session.rules_version = rules_version;
         let (id, revision) = (session.edits.get_next_id(), session.revision);
-        session.submit_edit("crew", "h0/video", None, EditOperation::Blank).unwrap();
+        session
+            .submit_edit(
+                "crew",
+                "h0/video",
+                (EditTarget::NextFrame, Default::default()),
+                EditOperation::Blank,
+            )
+            .unwrap();
         assert_eq!(session.edits.get(id).unwrap().edit.verdict, expected);
         assert_eq!(session.revision > revision, expected == Verdict::Pending);
     }

@@ -1,4 +1,4 @@
-//! The crew's bearer tokens.
+//! The bearer tokens of the crew and of pool machines.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,15 +12,21 @@ pub struct CrewToken {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     Administrator,
-    Crew { session: String },
-    Viewer { session: String },
+    Crew {
+        session: String,
+    },
+    Viewer {
+        session: String,
+    },
+    /// A pool machine, which has no access to the API of the crew.
+    Relay,
 }
 
 impl Role {
-    /// Returns the only session to which the role gives access; `None` means all sessions.
+    /// Returns the session to which the role is restricted.
     pub fn get_session(&self) -> Option<&str> {
         match self {
-            Self::Administrator => None,
+            Self::Administrator | Self::Relay => None,
             Self::Crew { session } | Self::Viewer { session } => Some(session),
         }
     }

@@ -39,6 +39,12 @@ impl FromRequestParts<ApiState> for Caller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        Self::authenticate(parts, api).await?.require_relay_token(false)
+    }
+}
+
+impl Caller {
+    async fn authenticate(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
         let secret = get_bearer_token(&parts.headers)?;
         let hash = secret.compute_hash();
         if hash == api.administrator_token_hash {
@@ -46,22 +52,35 @@ impl FromRequestParts<ApiState> for Caller {
                 CrewToken { name: ADMINISTRATOR_TOKEN_NAME.into(), role: Role::Administrator };
             return Ok(Self { token, secret, stored_hash: None, is_state_current: false });
         }
+        // A restored group suspends its tokens when it starts.
+        api.driver.wait_until_started().await?;
         // The local state may lack a revocation. That is harmless for a write, whose token the
         // state machine checks again.
-        let find_token = |state: &DirectorState| state.find_token(&hash).cloned();
+        let find_token = |state: &DirectorState| {
+            state.check_token(Some(hash))?;
+            state.find_token(&hash).cloned().ok_or(CommandError::UnknownToken)
+        };
         let local_token = api.consensus.read_local(find_token);
-        let is_state_current = local_token.is_none() || parts.method.is_safe();
+        let is_state_current = local_token.is_err() || parts.method.is_safe();
         let token = match local_token {
-            None => find_token(&api.driver.read_for_unknown_credential().await?),
-            Some(_) if is_state_current => api.consensus.read_linearizable(find_token).await?,
+            Err(_) => find_token(&api.driver.read_for_unknown_credential().await?),
+            Ok(_) if is_state_current => api.consensus.read_linearizable(find_token).await?,
             token => token,
         };
-        let token = token.ok_or_else(|| convert_error(CommandError::UnknownToken))?;
+        let token = token.map_err(convert_error)?;
         Ok(Self { token, secret, stored_hash: Some(hash), is_state_current })
     }
-}
 
-impl Caller {
+    fn require_relay_token(self, is_expected: bool) -> Result<Self, Problem> {
+        if (self.token.role == Role::Relay) == is_expected {
+            return Ok(self);
+        }
+        let expected = if is_expected { "a pool machine" } else { "the crew" };
+        let detail =
+            format!("the request needs a token of {expected}, not token={:?}", self.token.name);
+        Err(Problem::new(403, "forbidden", detail))
+    }
+
     pub fn require_role(&self, required_role: TokenRole) -> Result<(), Problem> {
         let (name, role) = (&self.token.name, get_token_role(&self.token.role));
         if role >= required_role {
@@ -106,11 +125,12 @@ impl Caller {
     }
 }
 
+/// No `Caller` of the API of the crew has `Role::Relay`.
 pub(super) fn get_token_role(role: &Role) -> TokenRole {
     match role {
         Role::Administrator => TokenRole::Administrator,
         Role::Crew { .. } => TokenRole::Crew,
-        Role::Viewer { .. } => TokenRole::Viewer,
+        Role::Viewer { .. } | Role::Relay => TokenRole::Viewer,
     }
 }
 
@@ -123,6 +143,17 @@ impl FromRequestParts<ApiState> for AdministratorAccess {
     async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
         let caller = Caller::from_request_parts(parts, api).await?;
         caller.require_role(TokenRole::Administrator).map(|()| Self(caller))
+    }
+}
+
+/// A pool machine.
+pub(super) struct RelayAccess(pub Caller);
+
+impl FromRequestParts<ApiState> for RelayAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        Caller::authenticate(parts, api).await?.require_relay_token(true).map(Self)
     }
 }
 

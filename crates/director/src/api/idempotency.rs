@@ -98,7 +98,7 @@ impl IdempotencyKey {
     }
 }
 
-fn derive_secret(caller: &Caller, input: &impl Serialize) -> Secret {
+pub(super) fn derive_secret(caller: &Caller, input: &impl Serialize) -> Secret {
     let key = hmac::Key::new(hmac::HMAC_SHA256, caller.secret.0.as_bytes());
     Secret(hex::encode(hmac::sign(&key, &encode_wire(input))))
 }

@@ -47,12 +47,15 @@ pub(super) async fn create_invitation(
     let host = api.consensus.read_local(|state| {
         state.find_session(&session).map_or(host.clone(), |found| found.spell_host(&host))
     });
-    let members = api.consensus.get_status().members;
-    let director_urls =
-        members.iter().map(|member| format_director_url(&member.address, api.key_pin)).collect();
+    let director_urls = list_director_urls(&api);
     let invitation = Invitation { director_urls, session, host: host.clone(), secret };
     let invitation = Secret(invitation.to_string());
     Ok((StatusCode::CREATED, Json(InvitationResponse { host, invitation, expires_in_seconds })))
+}
+
+pub(super) fn list_director_urls(api: &ApiState) -> Vec<String> {
+    let members = api.consensus.get_status().members;
+    members.iter().map(|member| format_director_url(&member.address, api.key_pin)).collect()
 }
 
 /// Revokes a host's invitation and disconnects it. The host stays in the manifest.

@@ -1,10 +1,15 @@
 //! Reading and changing a manifest.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request, State};
 use serde::Deserialize;
-use trackmesh_director_core::{Action, ChangeRecord, CrewRequest, Preview, Response, Session};
+use trackmesh_director_core::{
+    Action, ChangeRecord, CrewRequest, DirectorState, Preview, Response, Session,
+};
 use trackmesh_protocol::api::{
     ChangeRequest, ChangeResponse, History, HistoryEntry, ManifestView, Problem,
 };
@@ -19,6 +24,8 @@ use super::plan::describe_plan;
 use super::problem::convert_error;
 
 const DEFAULT_HISTORY_LIMIT: usize = 100;
+/// A saved change is answered without its report after this time.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Unknown parameters are refused, so that a misspelled `dry_run` does not save the change.
 #[derive(Default, Deserialize, IntoParams)]
@@ -27,6 +34,8 @@ const DEFAULT_HISTORY_LIMIT: usize = 100;
 pub(super) struct ChangeQuery {
     /// Reports what would fit, and saves nothing.
     dry_run: bool,
+    /// Also reports the plan that results from the saved change, if that takes at most 2 s.
+    report: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -89,12 +98,14 @@ async fn process_change(
     let change = change.await?;
     if query.dry_run {
         drop(permit);
-        return preview_change(api, &access, change).await.map(Json);
+        let session = access.read_session(api).await?;
+        return preview_change(api, session, Some(change)).await.map(Json);
     }
-    let token_hash = access.caller.stored_hash;
+    let (token_hash, session) = (access.caller.stored_hash, access.session.clone());
     let action = Action::ChangeManifest {
         request: CrewRequest {
             fingerprint: change.fingerprint,
+            end_edits: change.end_edits,
             keep_edits: change.keep_edits,
             keep_priorities: change.keep_priorities,
             expected_created_at: change.expected_created_at_us,
@@ -105,7 +116,9 @@ async fn process_change(
     };
     match api.driver.submit_with_token(action, token_hash).await? {
         Response::Changed { version } => {
-            Ok(Json(ChangeResponse { version, ..ChangeResponse::default() }))
+            drop(permit);
+            let report = if query.report { report_saved_change(api, &session).await } else { None };
+            Ok(Json(ChangeResponse { version, ..report.unwrap_or_default() }))
         }
         Response::ChangedEndedSession { version } => {
             Ok(Json(ChangeResponse { version, session_ended: true, ..ChangeResponse::default() }))
@@ -151,14 +164,22 @@ fn list_changes(session: &Session, after_version: Option<u64>, limit: usize) -> 
     session.history.list_after(after_version).take(limit).map(describe_change).collect()
 }
 
+/// Returns `None` instead of an error, because the change is saved either way.
+async fn report_saved_change(api: &ApiState, session: &str) -> Option<ChangeResponse> {
+    let report = async {
+        let state = api.consensus.read_linearizable(DirectorState::clone).await.ok()?;
+        preview_change(api, state.find_session(session)?.clone(), None).await.ok()
+    };
+    tokio::time::timeout(REPORT_TIMEOUT, report).await.ok()?
+}
+
 async fn preview_change(
     api: &ApiState,
-    access: &SessionAccess,
-    change: ChangeRequest,
+    session: Arc<Session>,
+    change: Option<ChangeRequest>,
 ) -> Result<ChangeResponse, Problem> {
-    let session = access.read_session(api).await?;
     let version = session.manifest.version;
-    let Preview { manifest, plan, assumed_uplinks } =
+    let Preview { manifest, plan, assumed_uplinks, absent_hosts } =
         api.driver.preview_change(session, change).await?;
     let plan = describe_plan(&manifest, &plan);
     let fits = plan.degradations.shed.is_empty() && plan.degradations.downgraded.is_empty();
@@ -167,6 +188,7 @@ async fn preview_change(
         fits: Some(fits),
         plan: Some(plan),
         assumed_uplinks,
+        absent_hosts,
         session_ended: false,
     })
 }

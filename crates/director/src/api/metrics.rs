@@ -12,12 +12,14 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use trackmesh_director_core::{DirectorState, Session};
-use trackmesh_protocol::api::HostState;
+use trackmesh_director_core::{DirectorState, Session, SilentHostCounts, assess_health};
+use trackmesh_protocol::api::{HealthLevel, HostState, RelayView};
 use trackmesh_protocol::http::OPENMETRICS_CONTENT_TYPE;
 use trackmesh_protocol::plan::DegradationState;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use super::ApiState;
+use super::relays::describe_relays;
 use super::status::get_host_state;
 use crate::consensus::{ReplicaRole, ReplicaStatus};
 
@@ -74,10 +76,13 @@ pub(super) async fn get_metrics(State(api): State<ApiState>) -> impl IntoRespons
     let mut replica_gauges = list_replica_gauges(&api.consensus.get_status());
     let connection_count = api.driver.count_host_connections() as u64;
     replica_gauges.push(("host_connections", "Hosts connected to this replica", connection_count));
-    let silent_host_count = fetch_silent_host_count(&api).await.unwrap_or(0);
+    let silent_counts = fetch_silent_host_counts(&api).await.unwrap_or_default();
     let state = api.consensus.read_local(DirectorState::clone);
-    let session_gauges = list_session_gauges(&state, silent_host_count);
-    for (name, help, value) in replica_gauges.into_iter().chain(session_gauges) {
+    let mut session_gauges =
+        list_session_gauges(&state, silent_counts.values().sum::<usize>() as u64);
+    session_gauges.extend(list_health_gauges(&state, api.driver.get_timestamp(), &silent_counts));
+    let pool_gauges = list_pool_gauges(&describe_relays(&api, &state));
+    for (name, help, value) in [replica_gauges, session_gauges, pool_gauges].concat() {
         registry.register(name, help, ConstGauge::new(value));
     }
     let mut body = String::new();
@@ -86,9 +91,12 @@ pub(super) async fn get_metrics(State(api): State<ApiState>) -> impl IntoRespons
 }
 
 /// Returns `None` without a leader, which alone receives the hosts' reports.
-async fn fetch_silent_host_count(api: &ApiState) -> Option<u64> {
+pub(super) async fn fetch_silent_host_counts(api: &ApiState) -> Option<SilentHostCounts> {
     api.consensus.get_leadership().leader?;
-    tokio::time::timeout(LEADER_CALL_TIMEOUT, api.driver.fetch_silent_host_count()).await.ok()?.ok()
+    tokio::time::timeout(LEADER_CALL_TIMEOUT, api.driver.fetch_silent_host_counts())
+        .await
+        .ok()?
+        .ok()
 }
 
 /// The name, help text and value of a gauge.
@@ -103,6 +111,49 @@ fn list_replica_gauges(status: &ReplicaStatus) -> Vec<GaugeSample> {
         ("raft_last_log_index", "The last log entry", status.last_log_index.unwrap_or(0)),
         ("raft_applied_index", "The last applied log entry", status.applied_index.unwrap_or(0)),
         ("voters", "Voting replicas of the group", voter_count as u64),
+        (
+            "missing_replicas",
+            "Replicas that this start waits for",
+            status.missing_replicas.len() as u64,
+        ),
+    ]
+}
+
+fn list_pool_gauges(relays: &[RelayView]) -> Vec<GaugeSample> {
+    let sum_relays = |get_value: fn(&RelayView) -> u64| relays.iter().map(get_value).sum();
+    let reports = relays.iter().flat_map(|relay| &relay.report);
+    vec![
+        (
+            "pool_relays_up",
+            "Pool machines that report",
+            sum_relays(|it| it.report.is_some().into()),
+        ),
+        ("pool_relays_down", "Other pool machines", sum_relays(|it| it.report.is_none().into())),
+        (
+            "pool_assignments",
+            "Pool relays of all sessions",
+            sum_relays(|it| it.sessions.len() as u64),
+        ),
+        (
+            "pool_uplink_limit_bps",
+            "Uplink limits of the pool machines that report",
+            reports.map(|report| report.uplink_limit_bps).sum(),
+        ),
+        ("pool_load_bps", "Planned load and reserve of the pool", sum_relays(|it| it.load_bps)),
+    ]
+}
+
+fn list_health_gauges(
+    state: &DirectorState,
+    now: SessionTimestamp,
+    silent_counts: &SilentHostCounts,
+) -> [GaugeSample; 2] {
+    let levels = state.list_sessions().map(|it| assess_health(it, now, silent_counts).level);
+    let levels = Vec::from_iter(levels);
+    let count_sessions = |level| levels.iter().filter(|other| **other == level).count() as u64;
+    [
+        ("sessions_critical", "Sessions that miss media", count_sessions(HealthLevel::Critical)),
+        ("sessions_warning", "Sessions at risk", count_sessions(HealthLevel::Warning)),
     ]
 }
 
@@ -112,7 +163,8 @@ fn list_session_gauges(state: &DirectorState, silent_host_count: u64) -> Vec<Gau
     };
     let count_hosts = |state| {
         sum_sessions(&|session| {
-            session.members.keys().filter(|id| get_host_state(session, **id).0 == state).count()
+            let hosts = session.manifest.iter_crew_hosts();
+            hosts.filter(|(id, _)| get_host_state(session, **id).0 == state).count()
         })
     };
     let count_degraded = |state| {
@@ -128,12 +180,18 @@ fn list_session_gauges(state: &DirectorState, silent_host_count: u64) -> Vec<Gau
     let silent_host_count = silent_host_count.min(up_count);
     vec![
         ("sessions", "Sessions that have not ended", sum_sessions(&|_| 1)),
+        (
+            "restore_unconfirmed",
+            "1 while credentials are suspended",
+            state.is_restore_unconfirmed().into(),
+        ),
         ("hosts_up", "Joined hosts that are up", up_count - silent_host_count),
         (
             "hosts_down",
             "Joined hosts that are unreachable",
             count_hosts(HostState::Down) + silent_host_count,
         ),
+        ("hosts_needing_upgrade", "Hosts of another release", count_hosts(HostState::NeedsUpgrade)),
         ("subscriptions", "Subscriptions of all manifests", subscription_count),
         ("subscriptions_shed", "Not served", count_degraded(DegradationState::Shed)),
         (

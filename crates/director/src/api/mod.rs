@@ -5,6 +5,7 @@ mod console_origins;
 mod edits;
 mod events;
 mod idempotency;
+mod incidents;
 mod invitations;
 mod manifest;
 mod memory;
@@ -12,7 +13,9 @@ mod metrics;
 mod plan;
 mod problem;
 mod query;
+mod relays;
 mod replica;
+mod restore;
 mod sessions;
 mod status;
 mod tokens;
@@ -91,6 +94,11 @@ pub fn create_router(
         .routes(routes!(invitations::revoke_invitation))
         .routes(routes!(tokens::create_token, tokens::list_tokens))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(relays::create_relay, relays::list_relays))
+        .routes(routes!(relays::revoke_relay))
+        .routes(routes!(relays::submit_heartbeat))
+        .routes(routes!(restore::get_restore_status))
+        .routes(routes!(restore::confirm_restore))
         .routes(routes!(manifest::get_manifest))
         .routes(routes!(manifest::submit_change))
         .routes(routes!(manifest::take_scene))
@@ -100,11 +108,14 @@ pub fn create_router(
         .routes(routes!(edits::confirm_stopped))
         .routes(routes!(plan::get_plan))
         .routes(routes!(status::get_status))
+        .routes(routes!(incidents::list_incidents))
+        .routes(routes!(incidents::list_recordings))
         .routes(routes!(events::watch_events))
         .routes(routes!(replica::get_clock))
         .routes(routes!(replica::get_replica_status))
         .routes(routes!(replica::get_health))
         .routes(routes!(replica::get_readiness))
+        .routes(routes!(replica::answer_ping))
         .routes(routes!(metrics::get_metrics))
         .route_layer(from_fn_with_state(
             (state.clone(), memory::MemoryBudget::default()),

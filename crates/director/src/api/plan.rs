@@ -4,11 +4,15 @@
 //! Such tracks are omitted. Such a host may still be another's parent, so it gets a placeholder.
 //! Dormant nodes are omitted too; their subscriptions are listed as degradations.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::State;
-use trackmesh_planner::compute_host_loads;
+use trackmesh_director_core::Measurements;
+use trackmesh_planner::{compute_host_loads, select_target_rendition};
 use trackmesh_protocol::api::{
-    Degradations, DegradedSubscription, HostLoadView, PlanView, Problem, RouteNodeView, RouteView,
+    Degradations, DegradedSubscription, HostLoadView, PlanView, PlannedSubscription, Problem,
+    RouteNodeView, RouteView, UnsubscribedSlot,
 };
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::Manifest;
@@ -18,7 +22,7 @@ use trackmesh_protocol::route::Route;
 use super::ApiState;
 use super::access::{SessionAccess, SessionPath};
 
-/// Returns the routes, each host's load, and the subscriptions that are shed or unprotected.
+/// Returns the routes, each host's load, each subscription's rendition, and what is degraded.
 #[utoipa::path(get, path = "/v1/sessions/{session}/plan", tag = "monitoring", params(SessionPath),
     responses((status = 200, body = PlanView)))]
 pub(super) async fn get_plan(
@@ -26,9 +30,12 @@ pub(super) async fn get_plan(
     access: SessionAccess,
 ) -> Result<Json<PlanView>, Problem> {
     let session = access.read_session(&api).await?;
-    Ok(Json(describe_plan(&session.manifest, &session.plan)))
+    let reports = api.driver.fetch_reports(session.id).await.unwrap_or_default();
+    let subscriptions = describe_subscriptions(&session.manifest, &session.plan, &reports);
+    Ok(Json(PlanView { subscriptions, ..describe_plan(&session.manifest, &session.plan) }))
 }
 
+/// The targets omit `crop` edits, which only the hosts' reports show.
 pub fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
     let routes = (plan.streams.iter())
         .filter(|(stream, _)| manifest.tracks.contains_key(&stream.track))
@@ -46,12 +53,46 @@ pub fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
         manifest_version: plan.manifest_version,
         routes: routes.collect(),
         load: load.collect(),
+        subscriptions: describe_subscriptions(manifest, plan, &Measurements::new()),
         degradations: describe_degradations(manifest, plan),
     }
 }
 
+fn describe_subscriptions(
+    manifest: &Manifest,
+    plan: &Plan,
+    reports: &Measurements,
+) -> Vec<PlannedSubscription> {
+    let renditions = BTreeMap::from_iter(plan.streams.iter().flat_map(|(stream, routes)| {
+        let subscribers = routes.current.get_planned_nodes().iter().filter(|node| node.subscriber);
+        subscribers.map(|node| ((stream.track, node.host), stream.rendition))
+    }));
+    let subscriptions = (manifest.tracks.iter())
+        .flat_map(|(id, track)| track.subscriptions.keys().map(move |host| (*id, track, *host)));
+    Vec::from_iter(subscriptions.map(|(id, track, host)| PlannedSubscription {
+        host: get_host_name(manifest, host),
+        track: track.name.clone(),
+        rendition: renditions.get(&(id, host)).copied(),
+        target_rendition: select_target_rendition(manifest, reports, id, host),
+    }))
+}
+
+fn list_unsubscribed_slots(manifest: &Manifest) -> Vec<UnsubscribedSlot> {
+    let tracks = BTreeMap::from_iter(manifest.tracks.values().map(|track| (&track.name, track)));
+    let slots = (manifest.hosts.iter())
+        .flat_map(|(id, host)| host.layout.slots.iter().map(move |slot| (id, host, slot)));
+    Vec::from_iter(slots.filter_map(|(id, host, slot)| {
+        let track = tracks.get(slot.source.as_ref()?)?;
+        (track.publisher != *id && !track.subscriptions.contains_key(id)).then(|| {
+            let (host, slot) = (host.name.clone(), slot.name.clone());
+            UnsubscribedSlot { host, slot, track: track.name.clone() }
+        })
+    }))
+}
+
 pub(super) fn describe_degradations(manifest: &Manifest, plan: &Plan) -> Degradations {
-    let mut lists = Degradations::default();
+    let unsubscribed_slots = list_unsubscribed_slots(manifest);
+    let mut lists = Degradations { unsubscribed_slots, ..Degradations::default() };
     for degradation in &plan.degradations {
         let Some(track) = manifest.tracks.get(&degradation.track) else { continue };
         if !track.subscriptions.contains_key(&degradation.host) {
@@ -69,6 +110,7 @@ pub(super) fn describe_degradations(manifest: &Manifest, plan: &Plan) -> Degrada
                 host: get_host_name(manifest, degradation.host),
                 track: track.name.clone(),
                 cause,
+                may_lack_capacity: degradation.may_lack_capacity,
             });
         }
     }

@@ -12,6 +12,7 @@ pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
     let error = error.into();
     let (status, code) = match &error {
         CommandError::UnknownToken => (401, "unauthorized"),
+        CommandError::RestoreUnconfirmed => (403, "restore_unconfirmed"),
         CommandError::NotFound { .. } => (404, "not_found"),
         CommandError::AlreadyExists { .. } => (409, "already_exists"),
         CommandError::VersionConflict { .. } | CommandError::SessionConflict { .. } => {
@@ -19,6 +20,7 @@ pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
         }
         CommandError::EditsInForce(_) => (409, "edits_in_force"),
         CommandError::EditExpired(_) => (410, "edit_expired"),
+        CommandError::IdempotencyKeyExpired(_) => (410, "idempotency_key_expired"),
         CommandError::InvalidValue(_) => (422, "invalid_value"),
         CommandError::InvalidChange(_) => (422, "invalid_change"),
         CommandError::IdempotencyConflict(_) => (422, "idempotency_key_reused"),

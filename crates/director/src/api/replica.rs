@@ -34,11 +34,19 @@ pub(super) async fn get_health() {}
 /// Succeeds if the replica has caught up and reaches a leader that has a majority.
 #[utoipa::path(get, path = "/readyz", tag = "monitoring", security(()), responses((status = 200)))]
 pub(super) async fn get_readiness(State(api): State<ApiState>) -> Result<(), Problem> {
+    answer_ping(State(api.clone())).await?;
+    Ok(api.consensus.read_linearizable(|_| ()).await?)
+}
+
+/// Succeeds if the replica has caught up and knows a leader. It asks no other replica, so its
+/// response time shows a client the nearest.
+#[utoipa::path(get, path = "/ping", tag = "monitoring", security(()), responses((status = 200)))]
+pub(super) async fn answer_ping(State(api): State<ApiState>) -> Result<(), Problem> {
     let leadership = api.consensus.get_leadership();
     let detail = match leadership.leader {
         None => "the replica has no leader",
         Some(_) if !leadership.is_ready => "the replica is catching up",
-        Some(_) => return Ok(api.consensus.read_linearizable(|_| ()).await?),
+        Some(_) => return Ok(()),
     };
     Err(Problem::new(503, "unavailable", detail))
 }

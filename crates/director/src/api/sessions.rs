@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use trackmesh_director_core::Action;
+use trackmesh_director_core::{Action, assess_health};
 use trackmesh_protocol::api::{CreateSessionRequest, Problem, SessionList, SessionSummary};
 use trackmesh_protocol::http::{ApiJson, ApiPath, NoBody};
 use trackmesh_protocol::manifest::Manifest;
@@ -11,6 +11,7 @@ use trackmesh_protocol::manifest::Manifest;
 use super::ApiState;
 use super::access::{AdministratorAccess, Caller, SessionAccess, SessionPath, get_token_role};
 use super::idempotency::IdempotencyKey;
+use super::metrics::fetch_silent_host_counts;
 
 /// Creates a session with an empty manifest. Needs the role `administrator`.
 #[utoipa::path(post, path = "/v1/sessions", tag = "sessions", params(IdempotencyKey),
@@ -26,19 +27,26 @@ pub(super) async fn create_session(
     Ok((StatusCode::CREATED, Json(summary)))
 }
 
-/// Lists the sessions to which the token gives access.
+/// Lists the sessions to which the token gives access, with their health.
 #[utoipa::path(get, path = "/v1/sessions", tag = "sessions",
     responses((status = 200, body = SessionList)))]
 pub(super) async fn list_sessions(
     State(api): State<ApiState>,
     caller: Caller,
 ) -> Result<Json<SessionList>, Problem> {
-    let state = caller.read_state(&api).await?;
-    let sessions = (state.list_sessions().filter(|session| caller.may_access(&session.name)))
-        .map(|session| summarize_session(&session.name, &session.manifest, session.revision));
+    let (state, silent_counts) =
+        tokio::join!(caller.read_state(&api), fetch_silent_host_counts(&api));
+    let (state, silent_counts) = (state?, silent_counts.unwrap_or_default());
+    let now = api.driver.get_timestamp();
+    let sessions = state.list_sessions().filter(|session| caller.may_access(&session.name));
+    let sessions = Vec::from_iter(sessions.map(|session| SessionSummary {
+        health: Some(assess_health(session, now, &silent_counts)),
+        ..summarize_session(&session.name, &session.manifest, session.revision)
+    }));
     Ok(Json(SessionList {
-        sessions: sessions.collect(),
+        sessions,
         role: get_token_role(&caller.token.role),
+        token_name: caller.token.name.clone(),
         console_origins: api.console_origins.list_origins(),
     }))
 }
@@ -75,8 +83,9 @@ fn summarize_session(name: &str, manifest: &Manifest, revision: u64) -> SessionS
         name: name.to_owned(),
         manifest_version: manifest.version,
         revision,
-        host_count: manifest.hosts.len(),
+        host_count: manifest.iter_crew_hosts().count(),
         track_count: manifest.tracks.len(),
         subscription_count: manifest.tracks.values().map(|track| track.subscriptions.len()).sum(),
+        health: None,
     }
 }

@@ -2,12 +2,13 @@
 
 use axum::Json;
 use axum::extract::State;
-use trackmesh_director_core::{Measurements, MemberStatus, Session, attribute_packet_loss};
+use trackmesh_director_core::{Measurements, Member, MemberStatus, Session, attribute_packet_loss};
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::api::{
     EncoderStateView, EncoderView, HostState, HostStatusView, LinkView, MeasurementView,
     PacketLossView, Problem, SessionStatus,
 };
+use trackmesh_protocol::control::{CONTROL_VERSION, RELEASE, describe_release};
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
@@ -32,6 +33,10 @@ pub(super) async fn get_status(
             host: host.name.clone(),
             role: host.role,
             state,
+            release: session
+                .get_other_release(*id)
+                .map(str::to_owned)
+                .filter(|_| state == HostState::NeedsUpgrade),
             incarnation,
             planned_bps: loads.get(id).map_or(0, |load| load.planned_bps),
             reserve_bps: loads.get(id).map_or(0, |load| load.reserve_bps),
@@ -44,6 +49,8 @@ pub(super) async fn get_status(
         session: access.session,
         timestamp_us: api.driver.get_timestamp(),
         created_at_us: session.created_at,
+        director_release: describe_release(Some(RELEASE), CONTROL_VERSION),
+        restore_unconfirmed: session.is_restore_unconfirmed,
         manifest_version: manifest.version,
         plan_version: session.plan.version,
         current_scene: manifest.current_scene.clone(),
@@ -54,15 +61,17 @@ pub(super) async fn get_status(
 }
 
 pub(super) fn get_host_state(session: &Session, id: HostId) -> (HostState, Option<Incarnation>) {
-    let Some(member) = session.members.get(&id) else { return (HostState::NotJoined, None) };
-    let state = match member.status {
-        MemberStatus::Up => HostState::Up,
-        MemberStatus::Expired if !session.has_used_invitation(id) => HostState::Revoked,
-        MemberStatus::Down | MemberStatus::Expired => HostState::Down,
-        MemberStatus::Left => HostState::Left,
-        MemberStatus::Revoked => HostState::Revoked,
+    let member = session.members.get(&id);
+    let state = match member.map(|member| member.status) {
+        Some(MemberStatus::Up) => HostState::Up,
+        _ if session.get_other_release(id).is_some() => HostState::NeedsUpgrade,
+        None => HostState::NotJoined,
+        Some(MemberStatus::Expired) if !session.has_used_invitation(id) => HostState::Revoked,
+        Some(MemberStatus::Down | MemberStatus::Expired) => HostState::Down,
+        Some(MemberStatus::Left) => HostState::Left,
+        Some(MemberStatus::Revoked) => HostState::Revoked,
     };
-    (state, Some(member.get_publisher_incarnation()))
+    (state, member.map(Member::get_publisher_incarnation))
 }
 
 fn describe_packet_losses(session: &Session, measurements: &Measurements) -> Vec<PacketLossView> {
@@ -118,9 +127,22 @@ fn describe_encoders(
 ) -> Vec<EncoderView> {
     let tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == host);
     let encoders = tracks.flat_map(|(id, track)| {
-        (0..=track.renditions.len() as u8).map(|rendition| {
-            let (state, reason) = match report.encoders.get(&StreamId { track: *id, rendition }) {
-                None => (EncoderStateView::NotStarted, None),
+        let stage_error = report.stage_errors.iter().find(|(other, _)| other == id);
+        let get_state = |rendition| report.encoders.get(&StreamId { track: *id, rendition });
+        let declared_count = track.renditions.len() as u8;
+        // The default renditions have no encoders. One entry tells why the stage cannot make them.
+        let failed_default =
+            (declared_count + 1..=track.list_renditions().len() as u8).find(|it| {
+                let state = get_state(*it);
+                stage_error.is_some()
+                    || matches!(state, Some(EncoderState::Refused { .. })) && state != get_state(0)
+            });
+        (0..=declared_count).chain(failed_default).map(move |rendition| {
+            let (state, reason) = match get_state(rendition) {
+                None => match stage_error {
+                    Some((_, reason)) => (EncoderStateView::Refused, Some(reason.clone())),
+                    None => (EncoderStateView::NotStarted, None),
+                },
                 Some(EncoderState::Sending) => (EncoderStateView::Sending, None),
                 Some(EncoderState::Stopped) => (EncoderStateView::Stopped, None),
                 Some(EncoderState::Refused { reason }) => {
@@ -131,4 +153,39 @@ fn describe_encoders(
         })
     });
     encoders.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_protocol::manifest::{HostRole, TrackKind};
+    use trackmesh_protocol::operation::Operation;
+
+    use super::*;
+
+    #[test]
+    fn the_first_default_rendition_with_a_failure_of_its_own_is_listed() {
+        let operations = [
+            Operation::AddHost { host: "a".into(), role: HostRole::Performer, private: false },
+            Operation::AddTrack {
+                track: "a/camera".into(),
+                kind: TrackKind::Video,
+                bitrate_bps: 3_000_000,
+                renditions: Vec::new(),
+            },
+        ];
+        let manifest = Manifest::default().apply_operations(&operations).unwrap();
+        let track = manifest.find_track("a/camera").unwrap();
+        for (refused_indexes, expected) in [(0..0, &[0][..]), (2..4, &[0, 2]), (0..4, &[0])] {
+            let encoders = (0..4).map(|rendition| {
+                let state = match refused_indexes.contains(&rendition) {
+                    true => EncoderState::Refused { reason: "cause".into() },
+                    false => EncoderState::Sending,
+                };
+                (StreamId { track, rendition }, state)
+            });
+            let report = HostMeasurement { encoders: encoders.collect(), ..Default::default() };
+            let views = describe_encoders(&manifest, manifest.find_host("a").unwrap(), &report);
+            assert_eq!(Vec::from_iter(views.iter().map(|view| view.rendition)), expected);
+        }
+    }
 }

@@ -40,7 +40,8 @@ pub(super) async fn list_tokens(
     AdministratorAccess(caller): AdministratorAccess,
 ) -> Result<Json<TokenList>, Problem> {
     let state = caller.read_state(&api).await?;
-    let mut tokens = Vec::from_iter(state.list_tokens().map(|token| TokenDescription {
+    let tokens = state.list_tokens().filter(|token| token.role != Role::Relay);
+    let mut tokens = Vec::from_iter(tokens.map(|token| TokenDescription {
         name: token.name.clone(),
         role: get_token_role(&token.role),
         session: token.role.get_session().map(str::to_owned),
@@ -67,12 +68,17 @@ pub(super) async fn revoke_token(
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn parse_description(description: &TokenDescription) -> Result<CrewToken, InvalidValue> {
-    let TokenDescription { name, role, session } = description.clone();
-    validate_spelling_length("name", &name)?;
-    if fold_name(&name) == ADMINISTRATOR_TOKEN_NAME {
+pub(super) fn validate_token_name(name: &str) -> Result<(), InvalidValue> {
+    validate_spelling_length("name", name)?;
+    if fold_name(name) == ADMINISTRATOR_TOKEN_NAME {
         return Err(InvalidValue::new("name", name, "is reserved for the group's initial token"));
     }
+    Ok(())
+}
+
+fn parse_description(description: &TokenDescription) -> Result<CrewToken, InvalidValue> {
+    let TokenDescription { name, role, session } = description.clone();
+    validate_token_name(&name)?;
     let role = match (role, session) {
         (TokenRole::Administrator, None) => Role::Administrator,
         (TokenRole::Crew, Some(session)) => Role::Crew { session },

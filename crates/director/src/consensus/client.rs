@@ -13,7 +13,7 @@ use super::types::{ConsensusError, EncodedCommand, LogId, ReplicaId, ReplicatedS
 /// The longest that a request waits, which covers several elections.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a former leader may still reply. After a leadership transfer it usually does.
+/// How long a former leader may still reply, beyond the round trip. After a handover it does.
 const FORMER_LEADER_TIMEOUT: Duration = Duration::from_millis(50);
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -44,6 +44,7 @@ impl<S: ReplicatedState> Consensus<S> {
         command: EncodedCommand,
         deadline: Instant,
     ) -> Result<(LogId, S::Response), ConsensusError> {
+        self.inner.placement.lock().record_command();
         let request = LeaderRequest::Propose(command);
         let (log_id, response): (LogId, Bytes) = self.execute_on_leader(request, deadline).await?;
         Ok((log_id, decode_reply(Ok(response))?))
@@ -130,9 +131,10 @@ impl<S: ReplicatedState> Consensus<S> {
                 self.inner.config.address
             ))
         })?;
+        let round_trip = self.inner.placement.lock().get_round_trip(&address);
         let leader_change = async {
             self.watch_leadership().wait_for(|current| current.leader != leader).await.ok();
-            sleep(FORMER_LEADER_TIMEOUT).await;
+            sleep(FORMER_LEADER_TIMEOUT + round_trip).await;
         };
         tokio::select! {
             biased;

@@ -1,6 +1,7 @@
 //! Decides when to write a snapshot, which bounds the log's size and the time to replay it.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -24,7 +25,11 @@ impl<S: ReplicatedState> Consensus<S> {
             sleep(CHECK_INTERVAL).await;
             let max_bytes = LOG_COMPACTION_BYTES.max(state_machine.get_snapshot_bytes() / 2);
             let times = state_machine.get_snapshot_times();
-            if self.inner.log_store.count_command_bytes() > max_bytes / 1024 * scale as usize {
+            let is_outdated = self.get_leadership().is_ready
+                && state_machine.has_outdated_entry.swap(false, Ordering::Relaxed);
+            if is_outdated
+                || self.inner.log_store.count_command_bytes() > max_bytes / 1024 * scale as usize
+            {
                 self.compact_log(raft).await.ok();
             } else if times.replay_time > MAX_REPLAY_TIME.max(2 * times.write_time) / 1024 * scale
                 && !state_machine.has_open_snapshot()

@@ -40,13 +40,16 @@ impl<S: ReplicatedState> Consensus<S> {
                     self.replica_id()
                 )))
             }
-            Request::Raft { request, .. } => self.handle_raft_request(request).await,
+            Request::Raft { stamp, request, .. } => {
+                self.inner.continuity.serve_request(stamp, self.handle_raft_request(request)).await
+            }
             Request::Leader(request) => self.handle_leader_request(request).await,
             Request::Message { sender, body, .. } => {
                 encode_reply(&self.queue_message(sender, body.into(), None)?)
             }
             Request::InspectStorage => encode_reply(&self.inspect_storage()),
             Request::GetStatus => encode_reply(&self.get_status()),
+            Request::GetPosition => encode_reply(&self.get_position()),
             Request::TrustDisk => encode_reply(&self.trust_disk()?),
             Request::AnnounceMembership { latest, committed } => {
                 self.observe_membership(&latest);
@@ -81,6 +84,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(state.into()) }) };
                 encode_result(raft.install_full_snapshot(vote, snapshot).await)
             }
+            RaftRequest::CompareClocks => encode_reply(&()),
             RaftRequest::TransferLeader(request) => {
                 // The target of a transfer campaigns even while elections are disabled.
                 self.check_floor(self.inner.log_store.get_last_log_id())?;
@@ -145,6 +149,8 @@ impl<S: ReplicatedState> Consensus<S> {
             let cause = format!("the {command} exceeds the limit of {MAX_COMMAND_BYTES} bytes");
             return Err(ConsensusError::Unavailable(cause));
         }
+        let _handover_guard = (self.inner.handover_lock.try_read())
+            .map_err(|_| ConsensusError::from_rejection("the leader is handing over"))?;
         let (is_large, is_slow_to_send) = (command.is_large(), command.is_slow_to_send());
         let _guard =
             OptionFuture::from(is_large.then(|| self.inner.large_command_lock.lock())).await;

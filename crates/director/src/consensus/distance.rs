@@ -1,4 +1,4 @@
-//! Extends the timeouts while a majority of the voters is too distant for a fast failover.
+//! Extends the timeouts while the majority that one failure would leave is too distant for a fast failover.
 //!
 //! openraft refuses writes unless a majority has answered within the election timeout, which is
 //! fixed for one instance. A replica therefore replaces its instance when its distance changes.
@@ -6,15 +6,15 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use futures_util::stream::FuturesUnordered;
-use futures_util::{StreamExt, TryFutureExt};
+use futures_util::future::join_all;
 use openraft::Instant as _;
 use tokio::time::{Instant, sleep};
 
 use super::membership::list_voter_addresses;
+use super::placement::Sample;
 use super::replica::Consensus;
-use super::rpc::{Request, TrafficClass, call_replica};
-use super::types::{Metrics, ReplicatedState};
+use super::rpc::{Request, call_replica};
+use super::types::{LogId, Metrics, ReplicatedState};
 
 /// Slightly less than the leader's lease.
 const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(320);
@@ -26,6 +26,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Consecutive samples that change the timeouts.
 const SAMPLE_COUNT: u32 = 5;
+const HANDOVER_SAMPLE_COUNT: u32 = 2;
 
 impl<S: ReplicatedState> Consensus<S> {
     pub(super) fn get_timeout_factor(&self) -> u32 {
@@ -60,25 +61,39 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn monitor_distance(&self) -> Infallible {
         let mut sample_count = 0;
         loop {
+            let applied = self.inner.state_machine.get_meta().last_log_id;
             sleep(SAMPLE_INTERVAL).await;
             let is_distant = self.get_timeout_factor() > 1;
-            let (round_trip, addresses) = self.measure_round_trip().await.unzip();
-            let is_catching_up = addresses.iter().flatten().any(|address| self.is_behind(address));
+            let (samples, majority_count) = self.sample_voters().await;
+            let (current_round_trip, round_trip) =
+                find_round_trips(&samples, majority_count).unzip();
+            let is_catching_up = (samples.iter().take(majority_count + 1))
+                .any(|sample| self.is_behind(&sample.address, applied));
+            self.update_placement(samples, |address| {
+                !self.is_behind(address, applied) && !self.has_large_transfer()
+            })
+            .await;
             let has_leader_role =
                 self.read_metrics(|metrics| metrics.replication.is_some()) == Some(true);
-            *self.inner.round_trip.lock() = round_trip.unwrap_or_default();
+            *self.inner.round_trip.lock() = current_round_trip.unwrap_or_default();
             let needs_change = round_trip.is_some_and(|round_trip| match is_distant {
-                // A transfer can fill the queue of a slow link, and must not be interrupted.
-                false => {
-                    round_trip > MAX_NEAR_ROUND_TRIP
-                        && !self.has_large_entry_in_flight()
-                        && !is_catching_up
-                }
+                false => round_trip > MAX_NEAR_ROUND_TRIP,
                 // Long timeouts do a leader no harm, and replacing its instance takes an election.
                 true => round_trip < MAX_NEAR_ROUND_TRIP / 2 && !has_leader_role,
             });
+            // A leader that can still commit waits for its followers to adapt, and hands over to one.
+            let hands_over = has_leader_role && current_round_trip <= Some(MAX_NEAR_ROUND_TRIP);
+            // A transfer can fill the queue of a slow link, and must not be interrupted. But a distant
+            // follower may stay behind while writes continue, and a handover costs it only one attempt.
+            let may_be_queue = is_catching_up && !hands_over;
+            if needs_change && !is_distant && (may_be_queue || self.has_large_entry_in_flight()) {
+                continue;
+            }
             sample_count = if needs_change { sample_count + 1 } else { 0 };
-            if sample_count == SAMPLE_COUNT {
+            if sample_count >= SAMPLE_COUNT + if hands_over { HANDOVER_SAMPLE_COUNT } else { 0 } {
+                if hands_over {
+                    self.hand_over_to_nearest().await;
+                }
                 let factor = if is_distant { 1 } else { DISTANT_TIMEOUT_FACTOR };
                 tracing::warn!(?round_trip, factor, "scaling the election timeouts");
                 self.inner.timeout_factor.send_replace(factor);
@@ -96,11 +111,11 @@ impl<S: ReplicatedState> Consensus<S> {
             || self.has_large_transfer() && self.read_metrics(has_unapplied_entry) == Some(true)
     }
 
-    /// Returns whether this replica leads, and has yet to send applied entries to `address`.
-    fn is_behind(&self, address: &str) -> bool {
+    /// Returns whether this replica leads, and has yet to send the entry `applied` to `address`.
+    fn is_behind(&self, address: &str, applied: Option<LogId>) -> bool {
         let find_lag = |metrics: &Metrics| {
             metrics.replication.iter().flatten().any(|(id, matched)| {
-                *matched < metrics.last_applied
+                *matched < applied
                     && metrics
                         .membership_config
                         .get_node(id)
@@ -110,24 +125,30 @@ impl<S: ReplicatedState> Consensus<S> {
         self.read_metrics(find_lag) == Some(true)
     }
 
-    /// Returns the time in which a majority of the voters answers, and the others among them.
-    async fn measure_round_trip(&self) -> Option<(Duration, Vec<String>)> {
+    /// Returns the replies of the other voters, the fastest first, and how many make a majority.
+    async fn sample_voters(&self) -> (Vec<Sample>, usize) {
         let mut addresses = list_voter_addresses(&self.get_membership());
         let majority_count = addresses.len() / 2 + 1;
         let own_count = usize::from(addresses.remove(&self.inner.config.address));
-        let request = Request::OpenConnection(TrafficClass::Consensus);
-        let mut calls = FuturesUnordered::from_iter(addresses.iter().map(|address| {
-            call_replica::<()>(&*self.inner.transport, address, request.clone(), SAMPLE_TIMEOUT)
-                .map_ok(|()| address.clone())
-        }));
         let started_at = Instant::now();
-        let mut majority = Vec::new();
-        while own_count + majority.len() < majority_count {
-            majority.extend(calls.next().await?);
-        }
-        let round_trip = started_at.elapsed();
-        // A connection on which a caller has given up counts as failed.
-        while calls.next().await.is_some() {}
-        Some((round_trip, majority))
+        // A connection on which a caller has given up counts as failed, so each call runs to its end.
+        let calls = addresses.into_iter().map(async |address| {
+            let transport = &*self.inner.transport;
+            let reply = call_replica(transport, &address, Request::GetPosition, SAMPLE_TIMEOUT);
+            let position = reply.await.ok()?;
+            Some(Sample { address, round_trip: started_at.elapsed(), position })
+        });
+        let mut samples = Vec::from_iter(join_all(calls).await.into_iter().flatten());
+        samples.sort_by_key(|sample| sample.round_trip);
+        (samples, majority_count - own_count)
     }
+}
+
+/// Returns the times in which `majority_count` voters answer, and one more if it does.
+fn find_round_trips(samples: &[Sample], majority_count: usize) -> Option<(Duration, Duration)> {
+    let round_trip = match majority_count.checked_sub(1) {
+        Some(index) => samples.get(index)?.round_trip,
+        None => Duration::ZERO,
+    };
+    Some((round_trip, samples.get(majority_count).map_or(round_trip, |spare| spare.round_trip)))
 }

@@ -3,8 +3,9 @@
 //! A rollback cannot be detected locally, so every start assumes one. Before Raft runs, the
 //! replica obtains a vote and a log ID that bound all that it may have granted or acknowledged:
 //!
-//! 1. from an entry that the others commit without it, or
-//! 2. as the maximum over the storage of all other voters.
+//! 1. from an entry that the others commit without it,
+//! 2. as the maximum over the storage of all other voters, or
+//! 3. from the restart record of its previous process, if its disk has reached that.
 //!
 //! The stored membership may be rolled back too, so the voters also come from the group file and
 //! from what other replicas report.
@@ -24,6 +25,7 @@ use trackmesh_director_core::StorageSummary;
 
 use super::membership::{is_majority, list_voter_addresses};
 use super::replica::Consensus;
+use super::restart_record::Bounds;
 use super::rpc::{LeaderRequest, Request, call_replica, run_hedged};
 use super::types::{
     ConsensusError, LogId, Membership, ReplicaId, ReplicatedState, StoredMembership, Vote,
@@ -31,11 +33,9 @@ use super::types::{
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a sole voter listens for members that its disk does not know. It exceeds the 1 s after
-/// which TCP repeats a connection attempt.
+/// How long a sole voter listens for members that its disk does not know, which a release before
+/// 0.3.0 may have added. It exceeds the 1 s after which TCP repeats a connection attempt.
 const SOLE_VOTER_DELAY: Duration = Duration::from_millis(1500);
-/// Stands in `missing_addresses` for the replicas that a sole voter on a copied disk cannot name.
-const UNKNOWN_REPLICAS: &str = "any replica that was added after this data directory was copied";
 const MAX_SKIPPED_TERMS: u64 = 1 << 16;
 
 /// What a replica has stored. It answers with this also before its Raft runs.
@@ -94,16 +94,26 @@ pub(crate) enum FloorMutation {
     SkipFloor,
     /// Waits for the floor and stores its vote, but then votes for any candidate.
     IgnoreLogId,
+    /// Accepts any disk beside a restart record.
+    IgnoreRecordedBounds,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
+    pub(super) fn get_stored_bounds(&self) -> Bounds {
+        let (log_store, meta) = (&self.inner.log_store, self.inner.state_machine.get_meta());
+        Bounds {
+            vote: log_store.get_vote(),
+            log_id: log_store.get_last_log_id().max(meta.last_log_id),
+        }
+    }
+
     pub(super) fn inspect_storage(&self) -> StorageReport {
-        let last_applied = self.inner.state_machine.get_meta().last_log_id;
+        let Bounds { vote, log_id: last_log_id } = self.get_stored_bounds();
         let (config, leadership) = (&self.inner.config, self.get_leadership());
         StorageReport {
             replica_id: self.replica_id(),
-            last_log_id: self.inner.log_store.get_last_log_id().max(last_applied),
-            vote: self.inner.log_store.get_vote(),
+            last_log_id,
+            vote,
             membership: self.get_stored_membership(),
             address: config.address.clone(),
             seed_addresses: if leadership.is_ready {
@@ -200,7 +210,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 }
                 PollResult::NoLeader(reports) => self.compute_floor(&reports),
             };
-            match floor {
+            match floor.or_else(|| self.find_recorded_floor()) {
                 #[cfg(test)]
                 Some(floor)
                     if self.inner.config.floor_mutation == Some(FloorMutation::IgnoreLogId) =>
@@ -214,6 +224,19 @@ impl<S: ReplicatedState> Consensus<S> {
                 None => tokio::time::sleep(POLL_INTERVAL).await,
             }
         }
+    }
+
+    /// Returns `None` unless the restart record shows that the disk holds all that it must.
+    fn find_recorded_floor(&self) -> Option<Floor> {
+        let recorded = self.inner.log_store.restart_record.get_bounds(&self.inner.continuity)?;
+        let is_current = self.get_stored_bounds().covers(recorded);
+        #[cfg(test)]
+        let is_current = is_current
+            || self.inner.config.floor_mutation == Some(FloorMutation::IgnoreRecordedBounds);
+        is_current.then(|| {
+            tracing::info!("the restart record shows that this disk is current");
+            Floor { vote: None, log_id: None }
+        })
     }
 
     async fn request_floor(&self, leader_address: &str) -> Option<Floor> {
@@ -245,9 +268,6 @@ impl<S: ReplicatedState> Consensus<S> {
             }
         }
         let is_alone = addresses.iter().eq([own_address]);
-        if is_alone && self.inner.log_store.is_copy() {
-            addresses.insert(UNKNOWN_REPLICAS.to_owned());
-        }
         let is_confirmed =
             !is_alone && addresses.iter().all(|address| reports.contains_key(address));
         let summaries =

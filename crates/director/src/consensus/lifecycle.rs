@@ -9,8 +9,10 @@ use openraft::storage::RaftLogStorage;
 use openraft::{Instant, ServerState, SnapshotPolicy};
 use tokio::time::{sleep, timeout};
 
+use super::continuity::READING_INTERVAL;
 use super::raft_network::RaftClientFactory;
 use super::replica::Consensus;
+use super::restart_record::Bounds;
 use super::rpc::run_hedged;
 use super::storage::StateMachine;
 use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
@@ -38,34 +40,65 @@ impl<S: ReplicatedState> Consensus<S> {
             never = self.maintain_connections() => Ok(never),
             never = self.monitor_host_commit() => Ok(never),
             never = self.monitor_distance() => Ok(never),
+            result = self.monitor_clock() => result,
             result = self.run_raft() => result,
         }
     }
 
-    async fn run_raft(&self) -> anyhow::Result<Infallible> {
-        tokio::select! {
-            biased;
-            result = self.prepare_storage() => result?,
-            never = self.log_startup_delay() => match never {},
-        };
-        let mut factors = self.inner.timeout_factor.subscribe();
+    async fn monitor_clock(&self) -> anyhow::Result<Infallible> {
+        let continuity = &self.inner.continuity;
         loop {
+            // A gap must also be noticed while there is no record.
+            continuity.save_clock();
+            self.inner.log_store.restart_record.refresh_clock(continuity)?;
+            sleep(READING_INTERVAL).await;
+        }
+    }
+
+    async fn run_raft(&self) -> anyhow::Result<Infallible> {
+        let mut factors = self.inner.timeout_factor.subscribe();
+        let mut needs_floor = true;
+        #[cfg(test)]
+        {
+            needs_floor &= self.inner.config.resumed_clock.is_none();
+        }
+        loop {
+            if needs_floor {
+                tokio::select! {
+                    biased;
+                    result = self.prepare_storage() => result?,
+                    never = self.log_startup_delay() => match never {},
+                }
+            }
             let factor = *factors.borrow_and_update();
             let (state_machine, users) = self.inner.state_machine.track_clones();
             let raft = self.start_raft(state_machine, factor).await?;
-            tokio::select! {
+            needs_floor = tokio::select! {
                 biased;
+                cause = self.inner.continuity.wait_for_discontinuity() => {
+                    tracing::warn!("the replica repeats its start-up, because {cause}");
+                    true
+                }
                 result = self.supervise_raft(&raft) => return result,
-                _ = factors.changed() => {}
-            }
+                _ = factors.changed() => false,
+            };
             self.inner.leadership.send_modify(|leadership| {
                 (leadership.leader, leadership.is_leader) = (None, false);
+                leadership.is_ready &= !needs_floor;
             });
             raft.shutdown().await?;
             // The next instance assumes that it alone applies entries, and that its log is synced.
             users.wait().await;
             if let Some(vote) = self.inner.log_store.get_vote() {
                 self.inner.log_store.clone().save_vote(&vote).await?;
+            }
+            if needs_floor {
+                let committed = raft.metrics().borrow_watched().local_committed;
+                let applied = self.inner.state_machine.get_meta().last_log_id;
+                self.inner.log_store.discard_own_entries(committed.max(applied)).await?;
+                *self.inner.raft.write() = None;
+                self.inner.log_store.restart_record.set_bounds(None, &self.inner.continuity)?;
+                self.inner.continuity.begin_run();
             }
         }
     }
@@ -86,14 +119,13 @@ impl<S: ReplicatedState> Consensus<S> {
 
     async fn prepare_storage(&self) -> anyhow::Result<()> {
         let mut log_store = self.inner.log_store.clone();
-        if !log_store.is_copy() {
-            log_store.mark_as_original().await?;
-        }
         let floor = self.acquire_floor().await;
         if let Some(vote) = floor.vote.filter(|vote| Some(*vote) > log_store.get_vote()) {
             log_store.save_vote(&vote).await?;
         }
         self.inner.floor.lock().log_id = floor.log_id;
+        let bounds = self.get_stored_bounds().raise_to(Bounds { vote: None, log_id: floor.log_id });
+        log_store.restart_record.set_bounds(Some(bounds), &self.inner.continuity)?;
         self.bootstrap_group().await
     }
 
@@ -105,6 +137,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let config = Arc::new(self.create_raft_config(timeout_factor.into()).validate()?);
         let network = RaftClientFactory {
             transport: self.inner.transport.clone(),
+            continuity: self.inner.continuity.clone(),
             is_suspended: self.inner.is_replication_suspended.clone(),
             paths: Default::default(),
         };
@@ -151,9 +184,8 @@ impl<S: ReplicatedState> Consensus<S> {
         let enable_elections = async {
             self.wait_until_floor_reached().await;
             raft.runtime_config().elect(true);
-            self.inner.log_store.mark_as_original().await
         };
-        tokio::join!(enable_elections, self.join_group()).0?;
+        tokio::join!(enable_elections, self.join_group());
         let read_state = || self.read_linearizable(|_| ());
         while run_hedged(READINESS_READ_INTERVAL, read_state).await.is_err() {
             sleep(LEADERSHIP_REFRESH_INTERVAL).await;
@@ -210,12 +242,15 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Hands leadership to the most current follower, so that a planned stop needs no timeout.
     pub(crate) async fn transfer_leadership(&self) {
-        let (Ok(raft), Some(Some(successor))) =
-            (self.get_raft(), self.read_metrics(choose_successor))
-        else {
-            return;
-        };
-        if raft.trigger().transfer_leader(successor).await.is_ok() {
+        if let Some(Some(successor)) = self.read_metrics(choose_successor) {
+            self.transfer_leadership_to(successor).await;
+        }
+    }
+
+    pub(super) async fn transfer_leadership_to(&self, successor: ReplicaId) {
+        if let Ok(raft) = self.get_raft()
+            && raft.trigger().transfer_leader(successor).await.is_ok()
+        {
             let wait = raft.wait(Some(LEADERSHIP_TRANSFER_TIMEOUT));
             wait.current_leader(successor, "leadership transfer").await.ok();
         }

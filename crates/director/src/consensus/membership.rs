@@ -165,10 +165,17 @@ impl<S: ReplicatedState> Consensus<S> {
             )));
         }
         let (_guard, membership) = self.lock_membership().await?;
+        let voters = get_final_voters(&membership);
+        if voters.len() == 1 && !voters.contains(&replica_id) {
+            return Err(ConsensusError::Unavailable(format!(
+                "replica={address} cannot join a group of one, because an image of its disk would \
+                 then serve alone; take a backup and restore it with all replicas"
+            )));
+        }
         let mut replaced_ids = find_replica_ids(&membership, address);
         if let Some(replaced_address) = replaced_address {
             // Repeating a replacement that has taken effect is not an error.
-            if replaced_ids.is_disjoint(&get_final_voters(&membership)) {
+            if replaced_ids.is_disjoint(&voters) {
                 check_member_address(&membership, replaced_address)?;
             }
             replaced_ids.extend(find_replica_ids(&membership, replaced_address));
@@ -183,8 +190,7 @@ impl<S: ReplicatedState> Consensus<S> {
         check_member_address(&membership, address)?;
         let removed_ids = find_replica_ids(&membership, address);
         let voters = &get_final_voters(&membership) - &removed_ids;
-        self.check_majority(&voters).await?;
-        self.replace_voters(voters, removed_ids).await
+        self.change_voters(voters, removed_ids).await
     }
 
     /// Ends a joint configuration that an interrupted membership change left behind.
@@ -202,7 +208,7 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Replicates to `replica_id` as a learner, then swaps it for `replaced_ids` in one change.
-    async fn promote_replica(
+    pub(super) async fn promote_replica(
         &self,
         replica_id: ReplicaId,
         address: &str,
@@ -228,16 +234,31 @@ impl<S: ReplicatedState> Consensus<S> {
         if voters.insert(replica_id) {
             self.wait_until_replicated(replica_id, address).await?;
         }
-        self.check_majority(&voters).await?;
-        self.replace_voters(voters, replaced_ids).await
+        self.change_voters(voters, replaced_ids).await
+    }
+
+    /// Starts a change to `voters`, unless the group could not recover from it.
+    async fn change_voters(
+        &self,
+        voters: BTreeSet<ReplicaId>,
+        removed_ids: BTreeSet<ReplicaId>,
+    ) -> Result<(), ConsensusError> {
+        if voters != get_final_voters(&self.get_membership()) {
+            self.check_majority(&voters).await?;
+            if voters.len() == 1 {
+                return Err(ConsensusError::Unavailable(
+                    "the change would leave voter_count=1, and a group of one can neither grow nor \
+                     move; use `add-replica --replace`, or restore a backup with one replica"
+                        .into(),
+                ));
+            }
+        }
+        self.replace_voters(voters, removed_ids).await
     }
 
     /// Refuses a change to `voters` unless a majority of them stores a new entry. A change that has
     /// begun cannot be undone, and without that majority the group would commit nothing again.
     async fn check_majority(&self, voters: &BTreeSet<ReplicaId>) -> Result<(), ConsensusError> {
-        if *voters == get_final_voters(&self.get_membership()) {
-            return Ok(());
-        }
         let raft = self.get_raft()?;
         let write = self.retry_rejected_write(|| raft.write_blank());
         let Ok(Ok(written)) = timeout(STEP_TIMEOUT, write).await else {
@@ -273,7 +294,7 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Commits only the steps that are still needed, so that it can be repeated.
-    async fn replace_voters(
+    pub(super) async fn replace_voters(
         &self,
         voters: BTreeSet<ReplicaId>,
         mut removed_ids: BTreeSet<ReplicaId>,

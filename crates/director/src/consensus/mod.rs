@@ -7,15 +7,19 @@ mod byte_stream;
 mod client;
 mod compaction;
 pub(crate) mod connection;
+mod continuity;
 mod dispatch;
 mod distance;
 mod divergence;
 mod floor;
 mod lifecycle;
+mod lookahead;
 mod membership;
+mod placement;
 mod raft_network;
 mod reachability;
 mod replica;
+mod restart_record;
 pub(crate) mod rpc;
 #[cfg(test)]
 mod simulation;
@@ -24,6 +28,7 @@ pub(crate) mod storage;
 mod types;
 
 pub(crate) use divergence::can_run_without;
+pub(crate) use lookahead::Lookahead;
 pub(crate) use membership::list_voter_addresses;
 pub use replica::Consensus;
 pub(crate) use replica::ReplicaConfig;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::stream::BoxStream;
-use futures_util::{Stream, StreamExt, TryStreamExt};
+use futures_util::{FutureExt, Stream, StreamExt, TryStreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -25,16 +25,18 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::byte_stream::ByteStream;
+use super::continuity::Continuity;
 use super::rpc::{
-    RaftRequest, Request, Transport, call_replica, compute_transfer_time, wait_for_reply,
+    RaftRequest, Reply, Request, Transport, call_replica, compute_transfer_time, wait_for_reply,
 };
 use super::storage::get_command_length;
 use super::types::{LogId, ReplicaId, Snapshot, SnapshotData, TypeConfig, Vote};
 
 /// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
-/// Per follower. A new entry is sent without waiting for the reply to the previous one.
-const MAX_APPENDS_IN_FLIGHT: usize = 4;
+/// Per follower. A new entry is sent without waiting for the reply to the previous one. Under
+/// load an entry waits for up to the round trip divided by this.
+const MAX_APPENDS_IN_FLIGHT: usize = 16;
 /// Consecutive failed probes of its target after which a transfer ends before its timeout.
 const MAX_FAILED_PROBES: usize = 2;
 /// Exceeds the maximum TCP segment size between replicas.
@@ -48,6 +50,7 @@ type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
 pub(super) struct RaftClientFactory {
     pub transport: Arc<dyn Transport>,
+    pub continuity: Arc<Continuity>,
     pub is_suspended: Arc<AtomicBool>,
     pub paths: HashMap<ReplicaId, Arc<Mutex<PathState>>>,
 }
@@ -81,6 +84,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
     async fn new_client(&mut self, target: ReplicaId, node: &BasicNode) -> RaftClient {
         RaftClient {
             transport: self.transport.clone(),
+            continuity: self.continuity.clone(),
             is_suspended: self.is_suspended.clone(),
             path: self.paths.entry(target).or_default().clone(),
             target,
@@ -92,6 +96,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
 #[derive(Clone)]
 pub(super) struct RaftClient {
     transport: Arc<dyn Transport>,
+    continuity: Arc<Continuity>,
     is_suspended: Arc<AtomicBool>,
     path: Arc<Mutex<PathState>>,
     target: ReplicaId,
@@ -104,8 +109,18 @@ impl RaftClient {
         request: RaftRequest,
         timeout: Duration,
     ) -> Result<T, Unreachable<TypeConfig>> {
-        let request = Request::Raft { target: self.target, request };
-        let result = call_replica(&*self.transport, &self.address, request, timeout).await;
+        let request = self.continuity.create_request(self.target, request);
+        let reply = self.transport.send_request(&self.address, request);
+        self.receive_reply(reply, timeout).await
+    }
+
+    async fn receive_reply<T: DeserializeOwned>(
+        &self,
+        reply: BoxFuture<'static, Reply>,
+        timeout: Duration,
+    ) -> Result<T, Unreachable<TypeConfig>> {
+        let reply = reply.map(|reply| self.continuity.open_reply(reply));
+        let result = wait_for_reply(reply, &self.address, timeout).await;
         result.map_err(|error| Unreachable::new(&error))
     }
 
@@ -186,15 +201,13 @@ impl RaftClient {
             error_sender.try_send(error).ok();
             kind.into()
         });
-        let request = Request::Raft { target: self.target, request };
+        let request = self.continuity.create_request(self.target, request);
         let state = ByteStream { length, chunks: chunks.boxed() };
         let reply = self.transport.send_snapshot(&self.address, request, state);
         tokio::select! {
             biased;
             Some(error) = read_errors.recv() => Err(convert_read_error(error).into()),
-            result = wait_for_reply(reply, &self.address, timeout) => {
-                Ok(result.map_err(|error| Unreachable::new(&error))?)
-            }
+            result = self.receive_reply(reply, timeout) => Ok(result?),
             error = self.wait_until_unreachable() => Err(error.into()),
         }
     }

@@ -16,7 +16,7 @@ use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 use super::membership::is_majority;
 use super::replica::Consensus;
-use super::rpc::{Reply, Request, TrafficClass, call_replica, encode_reply};
+use super::rpc::{RaftRequest, Reply, Request, TrafficClass, call_replica, encode_reply};
 use super::types::{ConsensusError, LogId, Metrics, ReplicaId, ReplicatedState};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -38,30 +38,27 @@ impl<S: ReplicatedState> Consensus<S> {
     /// that an election does not wait behind the handshakes of the failed leader's hosts. These are
     /// calls, because a connection is replaced only when a call on it times out.
     pub(super) async fn maintain_connections(&self) -> Infallible {
-        let transport = &self.inner.transport;
+        let (transport, continuity) = (&self.inner.transport, &self.inner.continuity);
         let mut calls = FuturesUnordered::new();
         loop {
             let membership = self.get_stored_membership();
             let is_replicating =
                 self.read_metrics(|metrics| metrics.replication.is_some()) == Some(true);
-            let mut requests = vec![
-                Request::AnnounceMembership {
-                    latest: membership.clone(),
-                    committed: self.get_committed_membership(),
-                },
-                Request::OpenConnection(TrafficClass::Consensus),
-            ];
+            let mut requests = vec![Request::AnnounceMembership {
+                latest: membership.clone(),
+                committed: self.get_committed_membership(),
+            }];
             // A call would time out behind a large entry.
             if !is_replicating {
                 requests.push(Request::OpenConnection(TrafficClass::Replication));
             }
-            for (_, node) in membership.nodes().filter(|(id, _)| **id != self.replica_id()) {
-                for request in &requests {
-                    calls.push(timeout(
-                        PROBE_TIMEOUT,
-                        transport.send_request(&node.addr, request.clone()),
-                    ));
-                }
+            for (id, node) in membership.nodes().filter(|(id, _)| **id != self.replica_id()) {
+                let send_request = |request| transport.send_request(&node.addr, request);
+                let comparison =
+                    send_request(continuity.create_request(*id, RaftRequest::CompareClocks));
+                let comparison = comparison.map(|reply| continuity.open_reply(reply)).boxed();
+                let others = requests.iter().cloned().map(send_request).map(FutureExt::boxed);
+                calls.extend(others.chain([comparison]).map(|call| timeout(PROBE_TIMEOUT, call)));
             }
             sleep(PROBE_INTERVAL).await;
             while let Some(Some(_)) = calls.next().now_or_never() {}

@@ -10,14 +10,17 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 use tokio::time::Instant;
 
+use super::continuity::{ClockState, Continuity};
 use super::floor::FloorState;
 use super::membership::list_voter_addresses;
+use super::placement::Placement;
 use super::rpc::Transport;
 use super::storage::{Disk, LogStore, StateMachine};
 use super::types::{
     Applied, ConsensusError, Leadership, Membership, Metrics, Raft, ReplicaId, ReplicaMessage,
     ReplicatedState, StoredMembership,
 };
+use crate::platform::VolatileStore;
 
 /// Holds one message from each host when all hosts reconnect at once.
 const MESSAGE_QUEUE_CAPACITY: usize = 65_536;
@@ -34,6 +37,9 @@ pub(crate) struct ReplicaConfig {
     pub snapshot_interval_entries: u64,
     #[cfg(test)]
     pub floor_mutation: Option<super::floor::FloorMutation>,
+    /// The process returns to a snapshot of its memory, and so takes no floor at its start.
+    #[cfg(test)]
+    pub resumed_clock: Option<ClockState>,
 }
 
 impl ReplicaConfig {
@@ -46,6 +52,8 @@ impl ReplicaConfig {
             snapshot_interval_entries: 100_000,
             #[cfg(test)]
             floor_mutation: None,
+            #[cfg(test)]
+            resumed_clock: None,
         }
     }
 }
@@ -61,12 +69,14 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub log_store: LogStore,
     pub state_machine: StateMachine<S>,
     pub transport: Arc<dyn Transport>,
+    pub continuity: Arc<Continuity>,
     /// Set once the start-up floor is known.
     pub raft: RwLock<Option<Raft<S>>>,
     /// Multiplies the timeouts that depend on the round trip between replicas.
     pub timeout_factor: watch::Sender<u32>,
     /// The latest time in which a majority answered, or 0.
     pub round_trip: Mutex<Duration>,
+    pub placement: Mutex<Placement>,
     pub floor: Mutex<FloorState>,
     /// The latest membership, committed or not, that another replica has reported to this process.
     pub reported_membership: Mutex<StoredMembership>,
@@ -88,6 +98,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub message_queue: mpsc::Sender<ReplicaMessage>,
     /// Held by the leader during a membership change, which takes several log entries.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// Shared by the commands that the leader commits. A handover takes it, so that none is in flight.
+    pub handover_lock: tokio::sync::RwLock<()>,
     /// Held by the leader while it commits a large command, so that others wait for at most one.
     pub large_command_lock: tokio::sync::Mutex<()>,
 }
@@ -102,7 +114,11 @@ impl<S: ReplicatedState> Consensus<S> {
         let (log_store, state_machine) =
             disk.load_stores(&config.group_id, config.new_replica_id)?;
         let (message_queue, messages) = mpsc::channel(MESSAGE_QUEUE_CAPACITY);
+        let clock = ClockState::default();
+        #[cfg(test)]
+        let clock = config.resumed_clock.clone().unwrap_or(clock);
         let replica = Replica {
+            continuity: Arc::new(Continuity::new(log_store.replica_id, clock)),
             config,
             log_store,
             state_machine,
@@ -110,6 +126,7 @@ impl<S: ReplicatedState> Consensus<S> {
             raft: RwLock::default(),
             timeout_factor: watch::Sender::new(1),
             round_trip: Mutex::default(),
+            placement: Mutex::default(),
             floor: Mutex::default(),
             reported_membership: Mutex::default(),
             reported_commit: Mutex::default(),
@@ -122,9 +139,15 @@ impl<S: ReplicatedState> Consensus<S> {
             leadership: watch::Sender::default(),
             message_queue,
             membership_lock: tokio::sync::Mutex::default(),
+            handover_lock: tokio::sync::RwLock::default(),
             large_command_lock: tokio::sync::Mutex::default(),
         };
         Ok((Self { inner: Arc::new(replica) }, messages))
+    }
+
+    /// Lets the replica keep its restart record in `store`. Call it before [`Self::run`].
+    pub(crate) fn attach_volatile_store(&self, store: Box<dyn VolatileStore>) {
+        self.inner.log_store.restart_record.attach_store(store, &self.inner.continuity);
     }
 
     pub fn replica_id(&self) -> ReplicaId {

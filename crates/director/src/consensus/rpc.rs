@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::codec::{decode, encode_stored};
 
 use super::byte_stream::ByteStream;
+use super::continuity::ClockStamp;
 use super::types::{
     ConsensusError, EncodedCommand, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig, Vote,
 };
@@ -33,6 +34,7 @@ pub(crate) enum Request {
     /// replica that had its address before.
     Raft {
         target: ReplicaId,
+        stamp: ClockStamp,
         request: RaftRequest,
     },
     Leader(LeaderRequest),
@@ -59,6 +61,8 @@ pub(crate) enum Request {
     ProbePath {
         padding: Bytes,
     },
+    /// From each replica to each voter, to measure their round trip.
+    GetPosition,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -75,6 +79,8 @@ pub(crate) enum RaftRequest {
         state: Bytes,
     },
     TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Only exchanges stamps, also between followers and before Raft runs.
+    CompareClocks,
 }
 
 /// Requests that only the leader executes.
@@ -110,9 +116,11 @@ impl Request {
             }
             Self::Raft { request: RaftRequest::AppendEntries(_), .. } => TrafficClass::Replication,
             Self::OpenConnection(class) => *class,
-            Self::Raft { .. } | Self::GetStatus | Self::Probe { .. } | Self::ProbePath { .. } => {
-                TrafficClass::Consensus
-            }
+            Self::Raft { .. }
+            | Self::GetStatus
+            | Self::GetPosition
+            | Self::Probe { .. }
+            | Self::ProbePath { .. } => TrafficClass::Consensus,
             _ => TrafficClass::Client,
         }
     }
@@ -164,7 +172,7 @@ pub(crate) async fn run_hedged<F: Future>(
 
 /// Decodes the `reply` of the replica at `address`.
 pub(crate) async fn wait_for_reply<T: DeserializeOwned>(
-    reply: BoxFuture<'static, Reply>,
+    reply: impl Future<Output = Reply>,
     address: &str,
     timeout: Duration,
 ) -> Result<T, ConsensusError> {

@@ -59,7 +59,7 @@ impl<S: ReplicatedState> Consensus<S> {
             is_voter: membership.voter_ids().any(|id| id == replica_id),
         });
         let last_applied = self.inner.state_machine.get_meta().last_log_id;
-        let last_log_id = self.inner.log_store.get_last_log_id().max(last_applied);
+        let last_log_id = self.get_stored_bounds().log_id;
         ReplicaStatus {
             replica_id: self.replica_id(),
             address: self.inner.config.address.clone(),

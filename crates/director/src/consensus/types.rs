@@ -21,6 +21,16 @@ pub trait ReplicatedState:
     type Update: Clone + Send + 'static;
 
     fn apply_command(&mut self, command: Self::Command) -> (Self::Response, Vec<Self::Update>);
+
+    /// Returns whether applying `command` to a clone also affects the readers of the original.
+    fn affects_clones(_command: &Self::Command) -> bool {
+        false
+    }
+
+    /// Returns whether an earlier release wrote `command`, so that the log should not keep it.
+    fn is_outdated(_command: &Self::Command) -> bool {
+        false
+    }
 }
 
 /// Identifies a data directory. A replica that loses its directory gets a new ID.
@@ -66,6 +76,13 @@ pub struct Leadership {
     pub is_leader: bool,
     /// This replica has applied everything that was committed before it started.
     pub is_ready: bool,
+}
+
+impl Leadership {
+    /// Returns whether this replica is ready and has a leader.
+    pub fn is_serving(self) -> bool {
+        self.is_ready && self.leader.is_some()
+    }
 }
 
 /// An application message from a replica, possibly this one.

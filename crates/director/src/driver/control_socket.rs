@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use axum::Router;
 use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::http::HeaderValue;
 use axum::response::Response;
 use axum::routing::get;
 use bytes::Bytes;
@@ -17,8 +18,12 @@ use trackmesh_director_core::{
     CommandError, DirectorState, HostConnection, RateLimit, find_proven_timestamp, prepare_hello,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
-use trackmesh_protocol::control::{CONTROL_PATH, DirectorMessage, Hello, HostMessage, Rejection};
+use trackmesh_protocol::control::{
+    CONTROL_PATH, DirectorMessage, Hello, HostMessage, Rejection, SEVERAL_SITES_HEADER,
+};
+use trackmesh_protocol::http::{ApiPath, ApiQuery};
 
+use super::other_releases::{ReleaseQuery, identify_host};
 use super::session_hub::SessionSubscription;
 use super::{Driver, SubmitError};
 
@@ -47,7 +52,10 @@ const BYTES_PER_MESSAGE: usize = 256;
 impl Driver {
     /// Returns the route of [`CONTROL_PATH`]. Hosts authenticate with their `Hello`.
     pub fn create_control_router(&self) -> Router {
-        Router::new().route(CONTROL_PATH, get(upgrade_connection)).with_state(self.clone())
+        Router::new()
+            .route(CONTROL_PATH, get(upgrade_connection))
+            .route("/v{version}/control", get(reject_other_release))
+            .with_state(self.clone())
     }
 
     async fn accept_hello(
@@ -76,7 +84,8 @@ impl Driver {
             if consensus.read_local(get_epoch) > get_epoch(&state) {
                 tracing::warn!(
                     session = hello.session,
-                    "the session lost committed changes, because all data directories were rolled back"
+                    "the session lost committed changes, because all data directories were rolled back; \
+                     see `trackmesh director confirm-restore`"
                 );
             }
         }
@@ -122,17 +131,42 @@ fn convert_error(error: impl Into<SubmitError>) -> Rejection {
     }
 }
 
-async fn upgrade_connection(State(driver): State<Driver>, upgrade: WebSocketUpgrade) -> Response {
+fn limit_buffers(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
     upgrade
         .read_buffer_size(SOCKET_BUFFER_BYTES)
         .write_buffer_size(SOCKET_BUFFER_BYTES)
         .max_frame_size(MAX_HOST_MESSAGE_BYTES)
         .max_message_size(MAX_HOST_MESSAGE_BYTES)
-        .on_upgrade(async move |mut socket| {
-            if let Err(error) = serve_socket(&driver, &mut socket).await {
-                tracing::debug!("a control connection ended: {error:#}");
-            }
-        })
+}
+
+async fn upgrade_connection(State(driver): State<Driver>, upgrade: WebSocketUpgrade) -> Response {
+    let consensus = &driver.inner.consensus;
+    let has_several_sites =
+        consensus.has_distant_voter() && consensus.get_leadership().is_serving();
+    let mut response = limit_buffers(upgrade).on_upgrade(async move |mut socket| {
+        if let Err(error) = serve_socket(&driver, &mut socket).await {
+            tracing::debug!("a control connection ended: {error:#}");
+        }
+    });
+    if has_several_sites {
+        response.headers_mut().insert(SEVERAL_SITES_HEADER, HeaderValue::from_static("true"));
+    }
+    response
+}
+
+async fn reject_other_release(
+    State(driver): State<Driver>,
+    ApiPath(version): ApiPath<u32>,
+    ApiQuery(query): ApiQuery<ReleaseQuery>,
+    upgrade: WebSocketUpgrade,
+) -> Response {
+    limit_buffers(upgrade).on_upgrade(async move |mut socket| {
+        let exchange = async {
+            let rejection = identify_host(&driver, &mut socket, version, query).await?;
+            send_rejection(&driver, &mut socket, rejection, None).await
+        };
+        timeout(HELLO_TIMEOUT, exchange).await.ok();
+    })
 }
 
 async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result<()> {
@@ -270,7 +304,7 @@ async fn send_rejection(
 }
 
 /// Safe to cancel.
-async fn receive_message(socket: &mut WebSocket) -> anyhow::Result<Bytes> {
+pub(super) async fn receive_message(socket: &mut WebSocket) -> anyhow::Result<Bytes> {
     loop {
         match socket.recv().await.context("the host closed the connection")?? {
             Message::Binary(bytes) => return Ok(bytes),

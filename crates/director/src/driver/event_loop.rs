@@ -124,6 +124,9 @@ impl EventLoop {
             (ShardMessage::Reports(reports), Some(leader)) => {
                 reports.into_iter().for_each(|report| leader.core.handle_report(now, report));
             }
+            (ShardMessage::MachineReport(report), Some(leader)) => {
+                leader.core.handle_machine_report(now, report)
+            }
             (ShardMessage::GetMeasurements { session, source, reply }, Some(leader)) => {
                 let measurements = match source {
                     MeasurementSource::Reports => leader.core.get_reports(now, session),
@@ -133,6 +136,11 @@ impl EventLoop {
             }
             (ShardMessage::CountSilentHosts(reply), Some(leader)) => {
                 reply.send(leader.core.count_silent_hosts(now)).ok();
+            }
+            (ShardMessage::UncommittedChange { term, session }, Some(leader)) => {
+                if term == leader.term {
+                    leader.core.handle_uncommitted_change(now, session);
+                }
             }
             (_, None) => {}
         }

@@ -2,14 +2,16 @@
 
 use std::time::{Duration, Instant};
 
+use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 use trackmesh_director_core::{
     Action, Command, Leader, LeaderOutput, PLAN_REJECTION_MESSAGE, PlanJob, PlanOutcome,
     SessionShard,
 };
 
-use super::replica_messages::broadcast_notices;
+use super::replica_messages::{ShardMessage, broadcast_notices};
 use super::{Driver, count_cores};
+use crate::consensus::Lookahead;
 
 /// Further proposals are dropped, and `Leader` repeats them.
 const MAX_PROPOSALS_IN_FLIGHT: usize = 8192;
@@ -91,6 +93,9 @@ impl LeaderTask {
         if let Action::UpdateMembers { session, updates } = &action {
             tracing::info!(session_id = %session, ?updates, "proposing a change of host status");
         }
+        if let Action::UpdatePool { session, changes } = &action {
+            tracing::info!(session_id = %session, ?changes, "proposing a change of pool relays");
+        }
         let command = Command::new(self.driver.get_timestamp(), action);
         let (consensus, term) = (self.driver.inner.consensus.clone(), self.term);
         self.proposals.spawn(async move {
@@ -100,6 +105,29 @@ impl LeaderTask {
                 Err(error) => tracing::debug!(%error, "a proposal of the leader was not confirmed"),
             }
         });
+    }
+}
+
+/// Tells the shards of each manifest that the leader has appended and not yet committed.
+pub(super) async fn route_uncommitted_changes(
+    driver: Driver,
+    shards: Vec<mpsc::Sender<ShardMessage>>,
+) {
+    let mut lookahead = Lookahead::new(driver.inner.consensus.clone());
+    loop {
+        let uncommitted = lookahead.wait_for_entries().await;
+        let committed = driver.read_state();
+        for id in uncommitted.updates {
+            if let Some((session, previous)) =
+                uncommitted.state.get_session(id).zip(committed.get_session(id))
+                && session.manifest.version > previous.manifest.version
+            {
+                let (term, session) = (uncommitted.term, session.clone());
+                let shard = &shards[SessionShard::find_index(id, shards.len())];
+                // Without this message, the change is planned once it is committed.
+                shard.try_send(ShardMessage::UncommittedChange { term, session }).ok();
+            }
+        }
     }
 }
 

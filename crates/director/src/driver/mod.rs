@@ -5,6 +5,8 @@ mod control_socket;
 mod credential_read;
 mod event_loop;
 mod leader_task;
+mod other_releases;
+mod pool;
 mod previews;
 mod replica_clock;
 mod replica_list;
@@ -19,7 +21,8 @@ use tokio::sync::{Semaphore, SetOnce, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, CheckpointSigner, Command, CommandError, CommandResult, DirectorState, ForwardedReport,
-    GroupClock, Measurements, Response, Session, SessionId, SessionShard,
+    GroupClock, Measurements, PoolMachines, Response, RulesVersion, Session, SessionId,
+    SessionShard, SilentHostCounts,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::keys::SecretHash;
@@ -52,8 +55,27 @@ impl ReplicatedState for DirectorState {
     type Update = SessionId;
 
     fn apply_command(&mut self, command: Command) -> (CommandResult, Vec<SessionId>) {
+        let mut sessions = Vec::new();
+        if command.action.revokes_tokens() {
+            sessions.extend(self.list_witness_sessions());
+        }
         let (result, session) = DirectorState::apply_command(self, &command);
-        (result, Vec::from_iter(session))
+        sessions.retain(|id| result.is_ok() && Some(*id) != session);
+        sessions.splice(..0, session);
+        (result, sessions)
+    }
+
+    /// The end of a session is announced to its event feeds.
+    fn affects_clones(command: &Command) -> bool {
+        let action = match &command.action {
+            Action::ApplyOnce { action, .. } => action,
+            action => action,
+        };
+        matches!(action, Action::EndSession { .. })
+    }
+
+    fn is_outdated(command: &Command) -> bool {
+        command.rules_version < RulesVersion::CURRENT
     }
 }
 
@@ -85,6 +107,7 @@ struct Shared {
     join_permits: Semaphore,
     credential_read: SharedRead,
     replica_lists: ReplicaLists,
+    pool_machines: Mutex<PoolMachines>,
 }
 
 impl Driver {
@@ -109,6 +132,7 @@ impl Driver {
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),
             credential_read: SharedRead::default(),
             replica_lists: ReplicaLists::new(&config.group),
+            pool_machines: Mutex::default(),
         };
         let driver = Self { inner: Arc::new(shared) };
         let signer = CheckpointSigner::new(config.group.tls.get_private_key());
@@ -122,7 +146,8 @@ impl Driver {
             tokio::spawn(event_loop.run(receiver));
             sender
         };
-        let shards = (0..count).map(spawn_shard).collect();
+        let shards: Vec<_> = (0..count).map(spawn_shard).collect();
+        tokio::spawn(leader_task::route_uncommitted_changes(driver.clone(), shards.clone()));
         tokio::spawn(replica_messages::route_messages(driver.clone(), messages, shards));
         driver
     }
@@ -192,7 +217,7 @@ impl Driver {
     }
 
     /// Asks the leader how many hosts are up only because no host is left to report on them.
-    pub async fn fetch_silent_host_count(&self) -> Result<u64, ConsensusError> {
+    pub async fn fetch_silent_host_counts(&self) -> Result<SilentHostCounts, ConsensusError> {
         let request = encode_wire(&DriverMessage::CountSilentHosts);
         decode(&self.inner.consensus.call_leader(request).await?)
             .map_err(ConsensusError::from_rejection)

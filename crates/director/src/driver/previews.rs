@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use trackmesh_director_core::{Preview, Session, SessionId, preview_change};
+use trackmesh_director_core::{Preview, Session, SessionId, preview_change, preview_session};
 use trackmesh_protocol::api::ChangeRequest;
 
 use super::{Driver, SubmitError};
@@ -59,12 +59,12 @@ impl Drop for CancellationGuard {
 }
 
 impl Driver {
-    /// Returns the manifest that the change would save, and the plan that would result. Dropping
-    /// the future, as a closed connection does, cancels the planner.
+    /// Returns the manifest that `change` would save, or else the saved one, and the plan that would
+    /// result. Dropping the future, as a closed connection does, cancels the planner.
     pub async fn preview_change(
         &self,
         mut session: Arc<Session>,
-        change: ChangeRequest,
+        change: Option<ChangeRequest>,
     ) -> Result<Preview, SubmitError> {
         let workers = &self.inner.preview_workers;
         let acquisition = async {
@@ -83,7 +83,10 @@ impl Driver {
         let cancellation = guard.0.clone();
         let mut run = tokio::task::spawn_blocking(move || {
             let _session_permit = session_permit;
-            preview_change(&session, &measurements, &change, &cancellation)
+            match change {
+                Some(change) => preview_change(&session, &measurements, &change, &cancellation),
+                None => Ok(preview_session(&session, &measurements, &cancellation)),
+            }
         });
         let result = match timeout(SHORT_RUN_TIMEOUT, &mut run).await {
             Ok(result) => result,

@@ -1,10 +1,10 @@
 //! Keeps a gain of this machine's monotonic clock out of the session clock, which all replicas take
 //! from the most advanced one and never set back. See `journal/bug-one-replica-moves-session-clock.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trackmesh_director_core::{ClockReport, GroupClock, SessionClock};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -15,15 +15,23 @@ use crate::consensus::ReplicaId;
 const MAX_GAIN_DIVISOR: i64 = 2000;
 /// Covers the time between the readings of the two clocks.
 const MAX_ALLOWANCE_US: i64 = 5000;
-/// A longer time between two readings is a pause or a jump. It exceeds the lag at which the session
-/// clock steps to the Unix time of the majority.
-const MAX_READING_GAP_US: i64 = 6_000_000;
-/// Reports that arrive at such intervals are current, unlike those that a connection has buffered.
-const REPORT_INTERVALS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(1);
-/// A gap was a jump if this many consecutive reports of each voter of a majority lack it.
-const REFUTING_REPORT_COUNT: u32 = 3;
+/// A longer time between two readings is a pause or a jump.
+const MAX_READING_GAP_US: i64 = 1_000_000;
+/// The hardware clock may measure a suspend in whole seconds.
+const SUSPEND_RESOLUTION_US: i64 = 1_000_000;
 /// A gap was a pause if the other clocks have advanced by its length, less this.
-const MAX_VERIFICATION_ERROR_US: u64 = 1_000_000;
+const MAX_VERIFICATION_ERROR_US: u64 = 600_000;
+/// A claim that leads the clock of its receiver by more is false.
+const MAX_CLAIM_LEAD_US: u64 = 50_000;
+/// After a pause of all replicas, their system clocks confirm it within this time.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// The session time if a gap was a pause. A delay cannot make a true claim lead its receiver's clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ClockClaim {
+    detected_at: MonotonicTime,
+    timestamp: SessionTimestamp,
+}
 
 /// One reading of the machine's clocks.
 #[derive(Clone, Copy)]
@@ -35,7 +43,7 @@ pub(super) struct ClockSample {
     pub boot_us: i64,
 }
 
-/// A gap that does not count until the group's reports confirm it, and lasts until they refute it.
+/// A gap that does not count until the group's reports confirm it, and lasts until a majority refutes its claim.
 struct UnverifiedGap {
     /// The session clock if it was a pause.
     paused_clock: SessionClock,
@@ -43,8 +51,8 @@ struct UnverifiedGap {
     lead_us: Option<i64>,
     /// False after a suspend, which the hardware clock may measure in whole seconds.
     is_exact: bool,
-    /// For each voter, the arrival of its last current report, and how many preceded it in a row.
-    reports: BTreeMap<ReplicaId, (MonotonicTime, u32)>,
+    detected_at: MonotonicTime,
+    refuters: BTreeSet<ReplicaId>,
 }
 
 pub(super) struct ReplicaClock {
@@ -73,7 +81,7 @@ impl ReplicaClock {
         let counted_us = elapsed_us.min(limit_us).max(0);
         self.allowance_us = (limit_us - counted_us).clamp(0, MAX_ALLOWANCE_US);
         let suspended_us = sample.boot_us - last.boot_us - elapsed_us;
-        let is_exact = suspended_us < MAX_VERIFICATION_ERROR_US.cast_signed();
+        let is_exact = suspended_us < SUSPEND_RESOLUTION_US;
         if counted_us <= MAX_READING_GAP_US && is_exact {
             self.now.0 += counted_us;
         } else {
@@ -90,8 +98,9 @@ impl ReplicaClock {
                 }
             };
             let paused_clock = SessionClock::new(self.now, SessionTimestamp(timestamp_us));
+            let (detected_at, refuters) = (self.now, BTreeSet::new());
             self.gap =
-                Some(UnverifiedGap { paused_clock, lead_us, is_exact, reports: BTreeMap::new() });
+                Some(UnverifiedGap { paused_clock, lead_us, is_exact, detected_at, refuters });
         }
         self.verify_gap();
         self.now
@@ -104,21 +113,33 @@ impl ReplicaClock {
         sender: ReplicaId,
         report: ClockReport,
     ) {
-        let now = self.now;
-        self.group.handle_report(now, voters, sender, report);
+        self.group.handle_report(self.now, voters, sender, report);
         self.verify_gap();
-        let Some(UnverifiedGap { reports, .. }) = &mut self.gap else { return };
-        let (arrived_at, count) = reports.entry(sender).or_insert((now, 0));
-        if now - *arrived_at >= REPORT_INTERVALS.start {
-            *count = if REPORT_INTERVALS.contains(&(now - *arrived_at)) { *count + 1 } else { 0 };
-            *arrived_at = now;
-        }
-        let refutes_gap = |id: &&ReplicaId| {
-            reports.get(id).is_some_and(|(_, count)| *count >= REFUTING_REPORT_COUNT)
-        };
-        if 2 * voters.iter().filter(refutes_gap).count() > voters.len() {
-            self.gap = None;
-        }
+    }
+
+    pub fn create_claim(&self) -> Option<ClockClaim> {
+        let UnverifiedGap { paused_clock, detected_at, .. } = self.gap.as_ref()?;
+        Some(ClockClaim {
+            detected_at: *detected_at,
+            timestamp: paused_clock.get_timestamp(self.now),
+        })
+    }
+
+    pub fn refutes_claim(&mut self, claim: ClockClaim) -> bool {
+        self.gap.as_ref().is_none_or(|gap| self.now - gap.detected_at > CONFIRMATION_TIMEOUT)
+            && self.group.get_timestamp(self.now).0 + MAX_CLAIM_LEAD_US < claim.timestamp.0
+    }
+
+    pub fn handle_refutation(
+        &mut self,
+        voters: &BTreeSet<ReplicaId>,
+        sender: ReplicaId,
+        claim: ClockClaim,
+    ) {
+        self.gap.take_if(|gap| {
+            gap.refuters.extend((claim.detected_at == gap.detected_at).then_some(sender));
+            2 * gap.refuters.intersection(voters).count() > voters.len()
+        });
     }
 
     fn verify_gap(&mut self) {
@@ -127,7 +148,8 @@ impl ReplicaClock {
         let unix_reading_us = (self.group.get_unix_time(self.now).zip(gap.lead_us))
             .map_or(0, |(unix_time, lead_us)| unix_time.0.saturating_add_signed(lead_us));
         let reading_us = self.group.get_timestamp(self.now).0.max(unix_reading_us);
-        if reading_us + MAX_VERIFICATION_ERROR_US >= expected.0 {
+        let resolution_us = if gap.is_exact { 0 } else { SUSPEND_RESOLUTION_US.cast_unsigned() };
+        if reading_us + MAX_VERIFICATION_ERROR_US.max(resolution_us) >= expected.0 {
             let timestamp_us = if gap.is_exact { expected.0 } else { reading_us.min(expected.0) };
             self.group.observe_lower_bound(self.now, SessionTimestamp(timestamp_us));
         } else {
@@ -167,6 +189,8 @@ pub(super) fn sample_clocks(read_monotonic_time: impl Fn() -> MonotonicTime) -> 
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
     const ORIGIN_US: i64 = 1 << 50;
@@ -208,6 +232,15 @@ mod tests {
                     clocks[receiver].advance_time(create_sample(time_us, sample));
                     let report = ClockReport { unix_time, session_time: Some(session_time) };
                     clocks[receiver].handle_report(&voters, ReplicaId(sender as u64), report);
+                    if let Some(claim) = clocks[sender].create_claim()
+                        && clocks[receiver].refutes_claim(claim)
+                    {
+                        clocks[sender].handle_refutation(
+                            &voters,
+                            ReplicaId(receiver as u64),
+                            claim,
+                        );
+                    }
                 }
             }
         }
@@ -223,17 +256,11 @@ mod tests {
 
     #[test]
     fn a_jump_of_one_monotonic_clock_does_not_move_the_session_clock() {
-        let add_jump = |time_us| time_us + if time_us > 10_000_000 { 3_600_000_000 } else { 0 };
-        let error_us = measure_max_error_us(|time_us| Some([add_jump(time_us); 2]));
-        assert!(error_us < 1000, "error_us={error_us}");
-    }
-
-    #[test]
-    #[should_panic(expected = "the session clock has moved")]
-    fn known_issue_a_short_jump_of_one_monotonic_clock_moves_the_session_clock() {
-        let add_jump = |time_us| time_us + if time_us > 10_000_000 { 3_000_000 } else { 0 };
-        let error_us = measure_max_error_us(|time_us| Some([add_jump(time_us); 2]));
-        assert!(error_us < 1000, "the session clock has moved by error_us={error_us}");
+        for jump_us in [1_000_000, 3_000_000, 3_600_000_000] {
+            let add_jump = |time_us| time_us + if time_us > 10_000_000 { jump_us } else { 0 };
+            let error_us = measure_max_error_us(|time_us| Some([add_jump(time_us); 2]));
+            assert!(error_us < 1000, "jump_us={jump_us} error_us={error_us}");
+        }
     }
 
     #[test]

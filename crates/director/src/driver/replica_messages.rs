@@ -1,16 +1,19 @@
 //! The messages that drivers exchange outside the log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use trackmesh_director_core::{
-    ClockReport, DirectorState, ForwardedReport, Notice, SessionId, SessionShard,
+    ClockReport, DirectorState, ForwardedReport, MachineReport, Notice, Session, SessionId,
+    SessionShard, SilentHostCounts,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::HostReport;
 
+use super::replica_clock::ClockClaim;
 use super::{Driver, read_unix_time};
 use crate::consensus::{Consensus, ReplicaId, ReplicaMessage};
 
@@ -30,8 +33,14 @@ pub(super) enum DriverMessage {
     GetMeasurements(SessionId, MeasurementSource),
     /// From each replica to all, so that their session clocks agree without writes.
     Clock(ClockReport),
-    /// The leader replies with the sum of its shards' `Leader::count_silent_hosts`.
+    /// Follows each `Clock` of a replica whose clock has an unverified gap.
+    ClockClaim(ClockClaim),
+    /// The reply to a false claim.
+    ClockRefutation(ClockClaim),
+    /// The leader replies with the union of its shards' `Leader::count_silent_hosts`.
     CountSilentHosts,
+    /// From the replica that received a pool machine's heartbeat to all.
+    MachineReport(MachineReport),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,12 +53,18 @@ pub(super) enum MeasurementSource {
 /// The part of a `DriverMessage` that concerns the event loop of one shard.
 pub(super) enum ShardMessage {
     Reports(Vec<ForwardedReport>),
+    MachineReport(MachineReport),
     GetMeasurements {
         session: SessionId,
         source: MeasurementSource,
         reply: oneshot::Sender<Vec<u8>>,
     },
-    CountSilentHosts(oneshot::Sender<usize>),
+    CountSilentHosts(oneshot::Sender<SilentHostCounts>),
+    /// From this replica as the leader of `term`.
+    UncommittedChange {
+        term: u64,
+        session: Arc<Session>,
+    },
 }
 
 /// Passes notices to the host connections, and other messages to the shard of their session.
@@ -82,7 +97,28 @@ pub(super) async fn route_messages(
                 let Some(reply) = reply else { continue };
                 tokio::spawn(count_silent_hosts(shards.clone(), reply));
             }
+            Ok(DriverMessage::MachineReport(report)) => {
+                for shard in &shards {
+                    shard.try_send(ShardMessage::MachineReport(report.clone())).ok();
+                }
+                driver
+                    .inner
+                    .pool_machines
+                    .lock()
+                    .record_report(driver.get_monotonic_time(), report);
+            }
             Ok(DriverMessage::Clock(report)) => handle_clock_report(&driver, sender, report),
+            Ok(DriverMessage::ClockClaim(claim)) => {
+                // Until it has started, a replica has no session time with which to compare.
+                if driver.is_started() && driver.lock_clock().0.refutes_claim(claim) {
+                    let message = DriverMessage::ClockRefutation(claim);
+                    driver.inner.consensus.send_message(sender, encode_wire(&message));
+                }
+            }
+            Ok(DriverMessage::ClockRefutation(claim)) => {
+                let voters = list_voters(&driver.inner.consensus);
+                driver.lock_clock().0.handle_refutation(&voters, sender, claim);
+            }
             Err(error) => tracing::warn!(%sender, %error, "ignored a replica message"),
         }
     }
@@ -92,13 +128,13 @@ async fn count_silent_hosts(
     shards: Vec<mpsc::Sender<ShardMessage>>,
     reply: oneshot::Sender<Vec<u8>>,
 ) -> Option<()> {
-    let mut host_count = 0;
+    let mut host_counts = SilentHostCounts::new();
     for shard in shards {
-        let (sender, shard_count) = oneshot::channel();
+        let (sender, shard_counts) = oneshot::channel();
         shard.try_send(ShardMessage::CountSilentHosts(sender)).ok()?;
-        host_count += shard_count.await.ok()?;
+        host_counts.extend(shard_counts.await.ok()?);
     }
-    reply.send(encode_wire(&host_count)).ok()
+    reply.send(encode_wire(&host_counts)).ok()
 }
 
 /// Sends all queued reports in one message. Without a leader it drops them; hosts repeat them.
@@ -123,7 +159,10 @@ pub(super) async fn forward_reports(
 }
 
 fn is_periodic(report: &ForwardedReport) -> bool {
-    matches!(report.report, HostReport::Measurement(_) | HostReport::RoutesAdopted { .. })
+    matches!(
+        report.report,
+        HostReport::Measurement(_) | HostReport::RoutesAdopted { .. } | HostReport::Incidents(_)
+    )
 }
 
 pub(super) fn broadcast_notices(consensus: &Consensus<DirectorState>, notices: Vec<Notice>) {
@@ -141,6 +180,15 @@ pub(super) async fn broadcast_clock(driver: Driver) {
 
 pub(super) fn broadcast_clock_report(driver: &Driver) {
     broadcast_message(&driver.inner.consensus, &create_clock_message(driver));
+    let claim = driver.lock_clock().0.create_claim();
+    if let Some(claim) = claim {
+        broadcast_message(&driver.inner.consensus, &DriverMessage::ClockClaim(claim));
+    }
+}
+
+fn list_voters(consensus: &Consensus<DirectorState>) -> BTreeSet<ReplicaId> {
+    let voters = consensus.get_status().members.into_iter().filter(|member| member.is_voter);
+    voters.map(|member| member.replica_id).collect()
 }
 
 fn create_clock_message(driver: &Driver) -> DriverMessage {
@@ -152,15 +200,14 @@ fn create_clock_message(driver: &Driver) -> DriverMessage {
 
 fn handle_clock_report(driver: &Driver, sender: ReplicaId, report: ClockReport) {
     let consensus = &driver.inner.consensus;
-    let voters = consensus.get_status().members.into_iter().filter(|member| member.is_voter);
-    let voters = voters.map(|member| member.replica_id).collect();
+    let voters = list_voters(consensus);
     driver.lock_clock().0.handle_report(&voters, sender, report);
     if report.session_time.is_none() && driver.is_started() {
         consensus.send_message(sender, encode_wire(&create_clock_message(driver)));
     }
 }
 
-fn broadcast_message(consensus: &Consensus<DirectorState>, message: &DriverMessage) {
+pub(super) fn broadcast_message(consensus: &Consensus<DirectorState>, message: &DriverMessage) {
     let body = encode_wire(message);
     for member in consensus.get_status().members {
         consensus.send_message(member.replica_id, body.clone());

@@ -28,7 +28,7 @@ struct Encoder {
 
 impl Encoder {
     fn find_rendition(&self, track: &Track) -> Option<u8> {
-        let names = track.renditions.iter().map(|rendition| Some(&rendition.name));
+        let names = track.list_renditions().iter().map(|rendition| Some(&rendition.name));
         let mut streams = [None].into_iter().chain(names).zip(0..);
         let (_, index) = streams.find(|(name, _)| *name == self.rendition.as_ref())?;
         (track.local_name() == self.track).then_some(index)

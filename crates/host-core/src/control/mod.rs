@@ -1,6 +1,7 @@
 //! The host's side of the director protocol.
 
 mod connection;
+mod cpu_capacity;
 mod decision_queue;
 mod encoder_monitor;
 mod observed_addresses;

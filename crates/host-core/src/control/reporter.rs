@@ -5,6 +5,8 @@ use std::time::Duration;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::cpu_capacity::CpuCapacity;
+
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 /// How often the measurement is compared with the last report.
 pub(super) const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
@@ -23,6 +25,7 @@ pub(crate) struct Reporter {
     report_count: u64,
     last_sent_ip_bytes: u64,
     estimates_bps: [u64; 4],
+    pub cpu_capacity: CpuCapacity,
 }
 
 impl Reporter {
@@ -34,6 +37,7 @@ impl Reporter {
             report_count: 0,
             last_sent_ip_bytes: 0,
             estimates_bps: [0; 4],
+            cpu_capacity: CpuCapacity::new(now),
         }
     }
 
@@ -65,6 +69,10 @@ impl Reporter {
         sent_ip_bytes: u64,
     ) -> Option<HostMeasurement> {
         self.next_review_at = now + REVIEW_INTERVAL;
+        if let Some(capacity_bps) = self.cpu_capacity.update_capacity(now, sent_ip_bytes) {
+            measurement.uplink_estimate_bps = measurement.uplink_estimate_bps.min(capacity_bps);
+            measurement.unconfirmed_uplink_bps.take_if(|uplink_bps| *uplink_bps >= capacity_bps);
+        }
         let elapsed = now - self.last_report_at;
         if elapsed < REPORT_INTERVAL
             && self.last_report.as_ref().is_some_and(|last| !has_changed(last, &measurement))
@@ -95,5 +103,8 @@ fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
         || std::iter::zip(last.get_capacities_bps(), current.get_capacities_bps())
             .any(|(old_bps, new_bps)| old_bps.abs_diff(new_bps) > old_bps / ESTIMATE_CHANGE_DIVISOR)
         || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US
+        || last.stage_errors.len() != current.stage_errors.len()
+        || last.raised_bitrates_bps != current.raised_bitrates_bps
+        || last.crop_percents != current.crop_percents
         || last.tracks_over_bitrate != current.tracks_over_bitrate
 }

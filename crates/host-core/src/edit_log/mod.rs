@@ -6,7 +6,11 @@
 //!
 //! An edit is appended before the first frame at or after its target, so a newer log gives a frame
 //! the same edits.
+//!
+//! Each page has the log's head, with a digest that the publisher has signed. No change takes effect
+//! before the copy has that digest.
 
+mod digest;
 mod held_pictures;
 mod log;
 mod page;
@@ -24,10 +28,12 @@ use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+pub use self::digest::LogDigest;
 use self::held_pictures::HeldPictureEdits;
 pub use self::page::{EditChange, EditPage, LogHead};
 use self::replica::{EditReplica, RESPONSE_PAGE_COUNT, URGENT_PAGE_COUNT};
 use crate::edit_witness::RETAINED_INCARNATIONS;
+use crate::encryption::{Keyring, SignedContent};
 use crate::event::HostEvent;
 use crate::links::Links;
 
@@ -52,6 +58,7 @@ impl EditLogs {
     /// Extends the log of this host's own `track`. No later frame has a timestamp before `min_timestamp`.
     pub fn append_changes(
         &mut self,
+        keyring: &mut Keyring,
         track: TrackId,
         incarnation: Incarnation,
         changes: Vec<EditChange>,
@@ -66,9 +73,10 @@ impl EditLogs {
         logs.replicas.retain(|other, _| *other == incarnation);
         let replica = logs.replicas.get_or_insert_with(incarnation, EditReplica::default);
         replica.is_initialized = true;
-        for change in changes {
-            replica.log.append_change(change, min_timestamp);
-        }
+        replica.log.append_changes(changes, min_timestamp, |head| {
+            let fields = head.encode_signed_fields(track, incarnation);
+            keyring.sign_message(SignedContent::EditLogHead, &fields)
+        });
     }
 
     /// Returns the newest version with which this host can deliver a frame.
@@ -123,12 +131,34 @@ impl EditLogs {
         }
     }
 
-    pub fn handle_page(&mut self, links: &mut Links, peer: HostId, page: EditPage) {
+    pub fn handle_page(
+        &mut self,
+        links: &mut Links,
+        keyring: &Keyring,
+        publisher: HostId,
+        peer: HostId,
+        page: EditPage,
+    ) {
+        let replica = self.get_replica_mut(page.track, page.incarnation);
+        if replica.as_ref().is_none_or(|replica| replica.authentic_head != Some(page.head)) {
+            let fields = page.head.encode_signed_fields(page.track, page.incarnation);
+            let content = SignedContent::EditLogHead;
+            match keyring.verify_signature(publisher, content, &fields, &page.head.signature) {
+                Some(true) => {}
+                Some(false) => {
+                    links.events.counters.authentication_failures += 1;
+                    return replica
+                        .into_iter()
+                        .for_each(|it| it.trusted_supplier = Some(publisher));
+                }
+                None => return,
+            }
+        }
         self.require_version(links.now, peer, page.track, page.incarnation, page.head.version);
         if let Some(logs) = self.tracks.get_mut(&page.track).filter(|logs| !logs.is_local)
             && let Some(replica) = logs.replicas.get_mut(&page.incarnation)
         {
-            replica.handle_page(links, peer, page);
+            replica.handle_page(links, publisher, peer, page);
         }
     }
 
@@ -184,8 +214,8 @@ impl EditLogs {
         self.held_pictures.replace_edits(edits, timestamp);
     }
 
-    /// Emits an event for each published or subscribed track whose edits at `timestamp` differ from
-    /// those last reported.
+    /// Emits an event for each track whose edits at `timestamp` differ from those last reported. A
+    /// track that is neither published nor subscribed has only those of its held picture.
     pub fn report_changes(
         &mut self,
         links: &mut Links,
@@ -193,18 +223,21 @@ impl EditLogs {
         timestamp: SessionTimestamp,
     ) {
         let has_readers = self.held_pictures.has_readers(links.now);
+        let is_received = |id: &TrackId, logs: &TrackLogs| {
+            let track = manifest.tracks.get(id);
+            logs.is_local
+                || track.is_some_and(|it| it.subscriptions.contains_key(&links.local_host))
+        };
         self.held_pictures.edits.retain(|held| {
-            let mut replicas =
-                self.tracks.get(&held.track).into_iter().flat_map(|it| it.replicas.values());
+            let logs = self.tracks.get(&held.track).filter(|logs| is_received(&held.track, logs));
+            let mut replicas = logs.into_iter().flat_map(|it| it.replicas.values());
             has_readers && replicas.all(|replica| replica.log.find_target(held.edit.id).is_none())
         });
         for (id, logs) in self.tracks.iter_mut() {
-            let track = (manifest.tracks.get(id)).filter(|track| {
-                logs.is_local || track.subscriptions.contains_key(&links.local_host)
-            });
-            let replica = logs.replicas.values_mut().rfind(|replica| replica.is_initialized);
-            let current = track.and_then(|track| {
-                let logged = replica.map(|it| it.log.select_current_edits(timestamp).clone());
+            let has_log = is_received(id, logs);
+            let replica = logs.replicas.values_mut().rfind(|it| has_log && it.is_initialized);
+            let current = manifest.tracks.get(id).and_then(|track| {
+                let logged = replica.map(|it| it.log.take_current_edits(timestamp));
                 let mut edits = logged.unwrap_or_default();
                 edits.extend(self.held_pictures.list_current_edits(*id, timestamp));
                 (!edits.is_empty())

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
 use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
+use trackmesh_protocol::keys::Signature;
 use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -22,10 +23,19 @@ pub struct EditPage {
 pub struct LogHead {
     /// Counts the changes.
     pub version: u64,
-    /// The edits that were inserted and not removed.
-    pub edit_count: usize,
+    /// The hash of the insertions that were not removed.
+    pub digest: [u8; 32],
     /// Removed edits may have applied to earlier timestamps.
     pub min_timestamp: SessionTimestamp,
+    /// The publisher's, over `encode_signed_fields`.
+    pub signature: Signature,
+}
+
+impl LogHead {
+    pub fn encode_signed_fields(&self, track: TrackId, incarnation: Incarnation) -> Vec<u8> {
+        let fields = (track, incarnation, self.version, self.digest, self.min_timestamp);
+        crate::message::append_postcard(Vec::new(), &fields)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::log::EditLog;
-use super::page::EditPage;
+use super::page::{EditPage, LogHead};
 use crate::links::Links;
 use crate::message::{Signal, encode_edit_pages};
 
@@ -38,6 +38,11 @@ pub(super) struct EditReplica {
     /// The version up to which the changes have been passed down the routes.
     forwarded_version: u64,
     transfer: Option<Transfer>,
+    /// The head of the latest page, whose signature need not be verified again.
+    pub authentic_head: Option<LogHead>,
+    /// The publisher, from a forged page until the copy is complete. While it is reachable, it is
+    /// the only supplier.
+    pub trusted_supplier: Option<HostId>,
 }
 
 impl EditReplica {
@@ -56,20 +61,35 @@ impl EditReplica {
         self.is_initialized |= self.transfer.is_none();
     }
 
-    pub fn handle_page(&mut self, links: &mut Links, peer: HostId, page: EditPage) {
+    pub fn handle_page(
+        &mut self,
+        links: &mut Links,
+        publisher: HostId,
+        peer: HostId,
+        page: EditPage,
+    ) {
+        self.authentic_head = Some(page.head);
+        if self.trusted_supplier.is_some_and(|host| host != peer && links.is_reachable(host)) {
+            return;
+        }
         let (track, incarnation) = (page.track, page.incarnation);
         let previous_version = self.log.get_received_version();
         // A page that a parent forwards is no part of a response.
         let is_response = page.get_last_version() < page.head.version;
         self.require_version(links.now, peer, page.head.version);
-        self.log.handle_page(page);
+        let is_consistent = self.log.handle_page(page);
+        if !is_consistent {
+            self.trusted_supplier = Some(publisher);
+        } else if self.log.get_head().is_some() {
+            self.trusted_supplier = None;
+        }
         self.transfer
             .take_if(|transfer| transfer.required_version <= self.log.get_verified_version());
         self.is_initialized |= self.transfer.is_none() || self.log.get_verified_version() > 0;
         let Some(transfer) = &mut self.transfer else { return };
         transfer.page_count += usize::from(is_response);
         let received_version = self.log.get_received_version();
-        if transfer.page_count >= RESPONSE_PAGE_COUNT || received_version < previous_version {
+        if transfer.page_count >= RESPONSE_PAGE_COUNT || !is_consistent {
             transfer.request_at = links.now;
         } else if received_version > previous_version && is_response {
             let is_requested = transfer.request_at > links.now + REQUEST_DELAY;
@@ -90,11 +110,13 @@ impl EditReplica {
         else {
             return;
         };
-        transfer.request_at = links.now + links.get_round_trip(transfer.supplier) + REQUEST_TIMEOUT;
+        let trusted_supplier = self.trusted_supplier.filter(|host| links.is_reachable(*host));
+        let supplier = trusted_supplier.unwrap_or(transfer.supplier);
+        transfer.request_at = links.now + links.get_round_trip(supplier) + REQUEST_TIMEOUT;
         transfer.page_count = 0;
         let base_version = self.log.get_received_version();
         let signal = Signal::EditRequest { incarnation, base_version };
-        links.send_signal(transfer.supplier, StreamId { track, rendition: 0 }, &signal);
+        links.send_signal(supplier, StreamId { track, rendition: 0 }, &signal);
     }
 
     /// Returns the first pages after `base_version`, or none while this copy is incomplete.

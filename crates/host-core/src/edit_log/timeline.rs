@@ -19,6 +19,8 @@ pub(super) struct EditTimeline {
     /// The timestamp at which `applied` holds.
     cursor: SessionTimestamp,
     applied: EditSet,
+    /// The edits that `take_current_edits` has not passed yet, by target.
+    unreported: BTreeSet<(SessionTimestamp, EditId)>,
 }
 
 impl EditTimeline {
@@ -41,6 +43,8 @@ impl EditTimeline {
         self.by_target.insert((edit.target_timestamp_us, edit.id));
         if let EditOperation::Clear { edit_id } = edit.operation {
             self.clears.insert((edit_id, edit.target_timestamp_us, edit.id));
+        } else if edit.operation.hides_content() {
+            self.unreported.insert((edit.target_timestamp_us, edit.id));
         }
         self.update_applied(get_affected_id(&edit));
     }
@@ -48,6 +52,7 @@ impl EditTimeline {
     pub fn remove_edit(&mut self, id: EditId) {
         let Some(edit) = self.edits.remove(&id) else { return };
         self.by_target.remove(&(edit.target_timestamp_us, id));
+        self.unreported.remove(&(edit.target_timestamp_us, id));
         self.clears.remove(&(get_affected_id(&edit), edit.target_timestamp_us, id));
         self.update_applied(get_affected_id(&edit));
     }
@@ -67,13 +72,26 @@ impl EditTimeline {
         &self.applied
     }
 
+    /// Returns the edits that apply at `timestamp`, and those that have hidden content only since
+    /// the previous call, so that no edit is too short for a held picture.
+    pub fn take_current_edits(&mut self, timestamp: SessionTimestamp) -> EditSet {
+        let mut edits = self.select_edits(timestamp).clone();
+        let started = Vec::from_iter(self.unreported.extract_if(..=(timestamp, MAX_ID), |_| true));
+        let uncanceled = started.iter().filter(|(target, id)| !self.is_cleared(*id, *target));
+        edits.extend(uncanceled.map(|(_, id)| self.edits[id]));
+        edits
+    }
+
+    fn is_cleared(&self, id: EditId, timestamp: SessionTimestamp) -> bool {
+        let range = (id, SessionTimestamp(0), MIN_ID)..=(id, timestamp, MAX_ID);
+        self.clears.range(range).next().is_some()
+    }
+
     fn update_applied(&mut self, id: EditId) {
-        let mut clears =
-            self.clears.range((id, SessionTimestamp(0), MIN_ID)..=(id, self.cursor, MAX_ID));
         let edit = self.edits.get(&id).filter(|edit| {
             edit.target_timestamp_us <= self.cursor
                 && !matches!(edit.operation, EditOperation::Clear { .. })
-                && clears.next().is_none()
+                && !self.is_cleared(id, self.cursor)
         });
         match edit {
             Some(edit) => self.applied.insert(*edit),

@@ -23,13 +23,11 @@ use crate::control::{
 };
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
-use crate::message::{Observation, PeerMessage, Signal, decode_message};
+use crate::message::{Keyring, Observation, PeerMessage, Signal, decode_message};
 use crate::publish::{PublishError, PublishReceipt, Publisher, SubmittedFrame};
 use crate::relay::Relay;
 use crate::status::{HostStatus, PeerStatus};
 
-/// The hold of all tracks of a restarted publisher covers a smaller lead.
-const MIN_REPORTED_LEAD_US: u64 = 1_000_000;
 /// How long a leaving host keeps forwarding, so that its children reach their backups.
 const HANDOVER_TIME: Duration = Duration::from_millis(400);
 /// A timeout that is later than this may follow a short jump of the clock, so the host asks for the time.
@@ -61,8 +59,6 @@ pub(super) struct Member {
     pub ended_sent_through: Option<SessionTimestamp>,
     /// The edits of earlier incarnations, for each track that no later manifest has had.
     pub lost_tracks: BTreeMap<String, RetainedEdits>,
-    /// See `RetainedState::has_running_predecessor`.
-    pub has_running_predecessor: bool,
     /// `None` until the first snapshot.
     pub checkpoint: Option<Checkpoint>,
     pub manifest: Arc<Manifest>,
@@ -86,7 +82,6 @@ pub(super) struct Member {
     /// Whether the update that is being applied has ended an incarnation.
     pub has_unreported_fence: bool,
     pub addresses: ObservedAddresses,
-    uplink_limit_bps: u64,
     reported_route_id: Option<RouteId>,
     next_address_report_at: MonotonicTime,
     leave_at: MonotonicTime,
@@ -110,25 +105,25 @@ impl Member {
             uplink_limit_bps: config.uplink_limit_bps,
             seed: config.seed,
         };
+        let keyring = Keyring::new(config.private_key.clone(), &config.session, &config.seed);
         Self {
             host,
             incarnation,
             first_incarnation: incarnation,
             ended_sent_through: None,
             lost_tracks: BTreeMap::new(),
-            has_running_predecessor: false,
             checkpoint: None,
             manifest: Arc::default(),
             peers: BTreeMap::new(),
             hidden_peers: BTreeSet::new(),
             has_topology_change: false,
             endpoint: Endpoint::new(endpoint_config, now),
-            relay: Relay::new(now),
+            relay: Relay::new(now, keyring),
             restart_survey: RestartSurvey::new(incarnation, now),
-            publisher: Publisher::new(host, incarnation, timestamp, config.uplink_limit_bps),
+            publisher: Publisher::new(host, incarnation, timestamp),
             clock: SessionClock::new(now, timestamp),
             reporter: Reporter::new(now),
-            decisions: DecisionQueue::new(now, config.uplink_limit_bps),
+            decisions: DecisionQueue::new(now, config.get_initial_uplink_bps()),
             encoder_monitor: EncoderMonitor::default(),
             proxy_client: ProxyClient::new(now, config.create_join_hello(), host, incarnation),
             return_paths: ReturnPaths::new(),
@@ -136,7 +131,6 @@ impl Member {
             renewals: Renewals::default(),
             has_unreported_fence: false,
             addresses: ObservedAddresses::new(config.addresses.clone()),
-            uplink_limit_bps: config.uplink_limit_bps,
             reported_route_id: None,
             next_address_report_at: now,
             leave_at: MonotonicTime::MAX,
@@ -172,6 +166,7 @@ impl Member {
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
         let result = publisher.publish_frame(&mut links, relay, frame);
         self.encoder_monitor.record_frame(now, frame, result.as_ref().err());
+        self.report_adopted_routes(outputs);
         result
     }
 
@@ -185,15 +180,10 @@ impl Member {
                 incarnation: Incarnation(number @ 2..),
             } = event
             {
-                let far_ahead_us = self.clock.get_timestamp(now).0 + MIN_REPORTED_LEAD_US;
                 let (mut links, relay, _) = self.split_media_path(outputs, now);
                 let ended = Incarnation(number - 1);
-                let by_track = relay.delivery.list_earlier_timestamps(peer, ended);
-                for &(track, timestamp) in by_track.iter().filter(|it| it.1.0 > far_ahead_us) {
-                    links.send_observation(peer, Observation::TrackTimestamp { track, timestamp });
-                }
                 let timestamp = (relay.delivery.find_newest_timestamp(peer, ended))
-                    .max(by_track.into_iter().map(|(_, timestamp)| timestamp).max());
+                    .max(relay.delivery.find_earlier_timestamp(peer, ended));
                 links.send_observation(peer, Observation::Timestamp(timestamp));
             }
             match event {
@@ -249,9 +239,6 @@ impl Member {
                     survey.responders.insert(message.peer);
                 }
                 self.finish_restart_survey(outputs, now);
-            }
-            Some(PeerMessage::Observation(Observation::TrackTimestamp { track, timestamp })) => {
-                publisher.record_track_timestamp(track, timestamp);
             }
             Some(PeerMessage::Observation(Observation::ClockGap { sent_at })) => {
                 if let Some(timestamp) = self.clock.get_verified_timestamp(now) {
@@ -319,6 +306,7 @@ impl Member {
         let (manifest, session_time) = (self.manifest.clone(), self.clock.get_timestamp(now));
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
         relay.handle_timeout(&mut links);
+        publisher.release_due_frames(&mut links, relay);
         publisher.update_edits(&mut links, relay, &manifest, session_time);
         self.update_proxied_connection(outputs, now);
         self.reporter.handle_estimates(now, self.measure_capacities().get_capacities_bps());
@@ -375,7 +363,6 @@ impl Member {
             self.reported_route_id = None;
             self.report_fences(outputs);
         }
-        self.publisher.adopt_expired_deferrals(now);
         self.report_adopted_routes(outputs);
         for (edit, verdict) in self.publisher.iter_decisions() {
             self.decisions.push_decision(edit, verdict);
@@ -430,7 +417,7 @@ impl Member {
         let confirmed_bps = self.endpoint.confirmed_uplink_estimate_bps();
         let latest_bps = self.endpoint.uplink_estimate_bps();
         HostMeasurement {
-            uplink_limit_bps: self.uplink_limit_bps,
+            uplink_limit_bps: self.endpoint.get_uplink_limit_bps(),
             uplink_estimate_bps: confirmed_bps,
             unconfirmed_uplink_bps: (latest_bps < confirmed_bps).then_some(latest_bps),
             downlink_estimate_bps: self.endpoint.downlink_estimate_bps(),
@@ -443,7 +430,7 @@ impl Member {
         let inbound_losses = (self.peers.keys())
             .filter_map(|&peer| Some((peer, self.endpoint.get_link_status(peer)?.inbound_loss)));
         let mut encoders = self.encoder_monitor.list_states(now, &self.manifest, self.host);
-        encoders.extend(self.publisher.iter_derived_streams(now).map(|(stream, state)| {
+        encoders.extend(self.publisher.iter_stage_states(now).map(|(stream, state)| {
             let track = self.manifest.tracks.get(&stream.track);
             let refusal = track.and_then(|it| self.encoder_monitor.find_source_refusal(now, it));
             (stream, refusal.unwrap_or(state))
@@ -452,7 +439,10 @@ impl Member {
             links: self.iter_links().collect(),
             inbound_losses: inbound_losses.filter(|(_, loss)| loss.lost_count > 0).collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
+            raised_bitrates_bps: self.publisher.list_raised_bitrates(),
+            crop_percents: self.publisher.list_crop_percents(now),
             encoders,
+            stage_errors: self.publisher.list_stage_errors(now),
             refused_input: self.encoder_monitor.refused_input.clone(),
             clock_lead_us: self.clock.get_lead_us(now),
             is_tunneled: self.has_only_tunneled_links(),

@@ -1,5 +1,6 @@
 //! The host state machine as its driver sees it.
 
+mod incidents;
 mod member;
 mod proxy_client;
 mod proxy_server;
@@ -23,6 +24,8 @@ use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::{DatagramError, Transmit};
 
+pub use self::incidents::INCIDENT_REVIEW_INTERVAL;
+use self::incidents::IncidentMonitor;
 use self::member::{Member, Outputs};
 use self::rejection_repeater::decode_repetition;
 use self::rejoin::EndedIncarnation;
@@ -45,8 +48,8 @@ pub struct HostConfig {
     pub process_history: ProcessHistory,
     /// The UDP addresses at which peers reach this host.
     pub addresses: Vec<SocketAddr>,
-    /// The most that the host sends, in IP bits per second.
-    pub uplink_limit_bps: u64,
+    /// The most that the host sends, in IP bits per second. Without it, probes find the capacity.
+    pub uplink_limit_bps: Option<u64>,
     /// The source of all ephemeral keys. It must be secret and fresh at each start.
     pub seed: [u8; 32],
     /// Emits `HostEvent::Trace`, with which the lab explains slow frames. It is off by default
@@ -55,6 +58,11 @@ pub struct HostConfig {
 }
 
 impl HostConfig {
+    /// Returns the rate that the host may use before it has probed its uplink.
+    pub fn get_initial_uplink_bps(&self) -> u64 {
+        self.uplink_limit_bps.unwrap_or(trackmesh_transport::INITIAL_UPLINK_BPS)
+    }
+
     fn create_join_hello(&self) -> Hello {
         Hello {
             session: self.session.clone(),
@@ -86,12 +94,14 @@ pub struct HostCore {
     started_at: MonotonicTime,
     /// The greatest lower bound of `started_at` on the directors' clock.
     start_timestamp: Option<SessionTimestamp>,
+    incidents: IncidentMonitor,
 }
 
 impl HostCore {
     pub fn new(config: HostConfig, now: MonotonicTime) -> Self {
         let events = EventSink { trace_enabled: config.trace, ..EventSink::default() };
         Self {
+            incidents: IncidentMonitor::new(derive_join_nonce(&config.seed)),
             config,
             outputs: Outputs { director: DirectorPaths::new(now), events, is_exiting: false },
             member: None,
@@ -125,6 +135,14 @@ impl HostCore {
         self.outputs.director.direct.record_activity(now);
     }
 
+    /// Records time that the caller's thread spent on this host instead of waiting. A host that
+    /// runs out of it reports the rate that it can send as its uplink.
+    pub fn record_busy_time(&mut self, duration: std::time::Duration) {
+        if let Some(member) = &mut self.member {
+            member.reporter.cpu_capacity.record_busy_time(duration);
+        }
+    }
+
     pub fn handle_director_message(&mut self, now: MonotonicTime, message: DirectorMessage) {
         self.outputs.director.direct.handle_message(now, &message);
         self.charge_director_bytes(compute_acknowledgement_bytes(&message));
@@ -142,6 +160,9 @@ impl HostCore {
         }
         match message {
             DirectorMessage::Rejected(rejection) => return self.handle_rejection(now, rejection),
+            DirectorMessage::IncidentsSaved { through } => {
+                return self.incidents.outbox.record_acknowledgement(through);
+            }
             _ if self.previous.as_ref().is_some_and(|ended| ended.is_reverted_by(&message)) => {
                 self.outputs.events.counters.malformed_messages += 1;
                 return self.handle_rejection(now, Rejection::Expired);
@@ -153,11 +174,6 @@ impl HostCore {
                 self.previous.iter().for_each(|ended| ended.pass_state(&mut member));
                 self.member = Some(member);
             }
-            DirectorMessage::Snapshot(ref snapshot) => {
-                if let Some(member) = self.member.as_mut().filter(|it| it.checkpoint.is_none()) {
-                    member.has_running_predecessor = snapshot.has_running_predecessor;
-                }
-            }
             _ => {}
         }
         if let Some(member) = &mut self.member
@@ -165,6 +181,15 @@ impl HostCore {
         {
             self.outputs.events.counters.malformed_messages += 1;
             self.outputs.disconnect_director();
+        }
+    }
+
+    /// Replaces `HostConfig::uplink_limit_bps` of a relay node.
+    pub fn set_uplink_limit(&mut self, now: MonotonicTime, limit_bps: u64) {
+        self.config.uplink_limit_bps = Some(limit_bps);
+        if let Some(member) = &mut self.member {
+            member.endpoint.set_uplink_limit(Some(limit_bps));
+            member.reporter.request_report(now);
         }
     }
 
@@ -282,7 +307,7 @@ impl HostCore {
     }
 
     pub fn poll_event(&mut self) -> Option<HostEvent> {
-        self.outputs.events.pop_event()
+        self.outputs.events.pop_event().inspect(|event| self.incidents.freezes.record_event(event))
     }
 
     /// Publishes one frame of this host's `track`, named without the host prefix.
@@ -347,6 +372,7 @@ impl HostCore {
         if let Some(member) = &mut self.member {
             let (mut links, relay, publisher) = member.split_media_path(&mut self.outputs, now);
             publisher.handle_stage_result(&mut links, relay, input, timestamp, result);
+            member.report_adopted_routes(&mut self.outputs);
         }
     }
 
@@ -358,7 +384,7 @@ impl HostCore {
     }
 
     /// Asks the media stage for a full-quality keyframe of this host's `track`, named without the
-    /// host prefix. Returns false if only the track's encoder can give one.
+    /// host prefix. Returns false if the track's encoder must be asked too.
     pub fn request_stage_keyframe(&mut self, track: &str) -> bool {
         self.member.as_mut().is_some_and(|member| member.publisher.request_stage_keyframe(track))
     }
@@ -378,7 +404,7 @@ impl HostCore {
         }
     }
 
-    /// Asks a director for the edits of the subscribed tracks that have stopped. Call it several times a
+    /// Asks a director for the edits of the received tracks that have stopped. Call it several times a
     /// second while a reader may hold pictures. `was_still` tells, by `HOST/TRACK`, that the reports of a
     /// still picture have just stopped.
     pub fn query_held_pictures(&mut self, now: MonotonicTime, was_still: impl Fn(&str) -> bool) {
@@ -389,6 +415,8 @@ impl HostCore {
             member.relay.delivery.prune_held_picture_edits();
             let pictures =
                 member.relay.delivery.list_held_pictures(member.host, session_time, was_still);
+            let held_edits = &mut member.relay.delivery.edit_logs.held_pictures.edits;
+            held_edits.retain(|held| pictures.iter().any(|(track, _)| *track == held.track));
             if !pictures.is_empty() {
                 self.outputs.director.send_message(HostMessage::HeldPictures(pictures));
             }
@@ -418,11 +446,18 @@ impl HostCore {
     pub fn get_status(&self, now: MonotonicTime) -> HostStatus {
         let joined_member = self.member.as_ref().filter(|member| member.checkpoint.is_some());
         HostStatus {
+            session: self.config.session.clone(),
             director_connected: self.outputs.director.direct.is_established(),
             director_proxy: (self.outputs.director.get_responsive_proxy(now))
                 .and_then(|proxied| joined_member?.manifest.hosts.get(&proxied.proxy))
                 .map(|host| host.name.clone()),
-            uplink_limit_bps: self.config.uplink_limit_bps,
+            uplink_limit_bps: self
+                .member
+                .as_ref()
+                .map_or(self.config.get_initial_uplink_bps(), |member| {
+                    member.endpoint.get_uplink_limit_bps()
+                }),
+            recording: self.incidents.recording.clone(),
             counters: self.outputs.events.counters,
             ..joined_member.map(|member| member.get_status(now)).unwrap_or_default()
         }

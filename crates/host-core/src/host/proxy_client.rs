@@ -268,18 +268,22 @@ impl Member {
 
 /// Returns the hosts that must change what they send or deliver because `current` has replaced `previous`.
 pub(super) fn find_concerned_hosts(previous: &Manifest, current: &Manifest) -> BTreeSet<HostId> {
-    if previous.hosts.keys().any(|host| !current.hosts.contains_key(host)) {
+    if previous.breaks != current.breaks
+        || previous.hosts.keys().any(|host| !current.hosts.contains_key(host))
+    {
         return current.hosts.keys().copied().collect();
     }
-    let list_subscribers = |manifest: &Manifest, id| {
-        let track = manifest.tracks.get(id).into_iter();
-        BTreeSet::from_iter(track.flat_map(|track| track.subscriptions.keys().copied()))
-    };
+    let no_subscriptions = BTreeMap::new();
+    let added = current.tracks.iter().filter(|(id, _)| !previous.tracks.contains_key(id));
     let mut hosts = BTreeSet::new();
-    for (id, track) in previous.tracks.iter().chain(&current.tracks) {
-        let [old, new] = [previous, current].map(|manifest| list_subscribers(manifest, id));
-        if old != new {
-            hosts.extend(old.symmetric_difference(&new).chain([&track.publisher]));
+    for (id, track) in previous.tracks.iter().chain(added) {
+        let [old, new] = [previous, current].map(|manifest| {
+            manifest.tracks.get(id).map_or(&no_subscriptions, |track| &track.subscriptions)
+        });
+        if !old.keys().eq(new.keys()) {
+            hosts.insert(track.publisher);
+            hosts.extend(old.keys().filter(|host| !new.contains_key(host)));
+            hosts.extend(new.keys().filter(|host| !old.contains_key(host)));
         }
     }
     hosts

@@ -41,7 +41,7 @@ impl EndedIncarnation {
                 tracks,
                 is_private,
                 unedited_tracks,
-                has_running_predecessor: member.has_running_predecessor,
+                has_running_predecessor: false,
                 final_timestamps: member.find_final_timestamps(),
             },
             delivered_frames: member.relay.delivery.list_last_frames(),

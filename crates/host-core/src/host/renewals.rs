@@ -83,6 +83,9 @@ impl Member {
             }
             return;
         }
+        for (host, public_key) in renewal.public_keys {
+            self.relay.delivery.keyring.insert_joined_host(host, public_key);
+        }
         if !renewal.is_renewed {
             if Some(envelope.sequence) > self.renewals.routes_revision {
                 self.renewals.routes_revision = Some(envelope.sequence);

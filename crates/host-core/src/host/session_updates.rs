@@ -11,7 +11,7 @@ use trackmesh_protocol::control::{
 use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::MAX_RENDITIONS_PER_TRACK;
-use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::manifest::{Manifest, Track};
 use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -81,9 +81,10 @@ impl Member {
                 self.renewals.by_peer.insert(envelope.host, envelope);
                 self.renewals.by_peer.retain(|host, _| self.manifest.hosts.contains_key(host));
             }
-            // State that this host has already passed, and a message that `HostCore` handles.
+            // State that this host has already passed, and messages that `HostCore` handles.
             DirectorMessage::Snapshot(_)
             | DirectorMessage::Update { .. }
+            | DirectorMessage::IncidentsSaved { .. }
             | DirectorMessage::Rejected(_) => {}
         }
         Ok(())
@@ -178,11 +179,18 @@ impl Member {
                 .events
                 .push_trace(|| TraceEvent::Joined { host: self.host, name: name.clone() });
         }
-        if snapshot.manifest.version != self.manifest.version {
+        for (kind, end) in &snapshot.hidden_until {
+            self.publisher.record_removed_hiding(*kind, *end);
+        }
+        if snapshot.manifest != self.manifest {
             self.apply_manifest(outputs, now, snapshot.manifest.clone());
         }
         self.retain_peers(outputs, now, |host| snapshot.peers.contains_key(&host));
-        self.hidden_peers = snapshot.hidden_peers.iter().copied().collect();
+        self.hidden_peers = snapshot.hidden_peers.keys().copied().collect();
+        self.relay.delivery.keyring.record_departures(|_| true);
+        for (host, public_key) in &snapshot.hidden_peers {
+            self.relay.delivery.keyring.insert_joined_host(*host, *public_key);
+        }
         for (host, peer) in &snapshot.peers {
             self.upsert_peer(now, *host, peer);
         }
@@ -233,14 +241,16 @@ impl Member {
                 }
             }
             SessionUpdate::PeerChanged { host, ended_incarnation, .. }
-            | SessionUpdate::HiddenPeerChanged { host, ended_incarnation } => {
+            | SessionUpdate::HiddenPeerChanged { host, ended_incarnation, .. } => {
+                self.relay.delivery.keyring.record_departures(|other| other == host);
                 match &update {
                     SessionUpdate::PeerChanged { peer: Some(peer), .. } => {
                         self.upsert_peer(now, host, peer)
                     }
                     _ => self.retain_peers(outputs, now, |other| other != host),
                 }
-                if matches!(update, SessionUpdate::HiddenPeerChanged { .. }) {
+                if let SessionUpdate::HiddenPeerChanged { public_key, .. } = update {
+                    self.relay.delivery.keyring.insert_joined_host(host, public_key);
                     self.hidden_peers.insert(host);
                 } else {
                     self.hidden_peers.remove(&host);
@@ -249,6 +259,11 @@ impl Member {
                 if self.has_unreported_fence {
                     self.announce_revision(outputs, now, revision, |_| true);
                 }
+            }
+            SessionUpdate::PoolRelayChanged { host, name } => {
+                let mut manifest = Manifest::clone(&self.manifest);
+                manifest.set_pool_relay(host, name.as_deref());
+                self.apply_manifest(outputs, now, Arc::new(manifest));
             }
             SessionUpdate::RoutesChanged { routes, removed } => {
                 self.validate_routes(&routes)?;
@@ -273,22 +288,31 @@ impl Member {
             if !manifest.hosts.contains_key(host) {
                 self.fence_incarnation(*host, Incarnation(u32::MAX));
                 self.return_paths.remove(host);
+                self.relay.delivery.keyring.remove_host(*host);
             }
         }
         self.hidden_peers.retain(|host| manifest.hosts.contains_key(host));
-        self.publisher.apply_manifest(&manifest);
+        self.publisher.apply_manifest(&manifest, self.clock.get_timestamp(now));
         self.relay.delivery.apply_manifest(now, &manifest);
+        self.relay.delivery.buses.apply_manifest(now, self.host, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
-        let bitrates_bps = (manifest.tracks.values())
-            .filter(|track| track.subscriptions.contains_key(&self.host))
-            .map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps));
-        self.endpoint.set_downlink_demand(bitrates_bps.fold(0, u64::saturating_add));
-        self.endpoint.set_session_host_count(manifest.hosts.len());
-        self.manifest = manifest.clone();
+        let sum_bitrates = |is_counted: &dyn Fn(&Track) -> bool| {
+            (manifest.tracks.values().filter(|track| is_counted(track)))
+                .map(|track| estimate_wire_bitrate_bps(track.kind, track.bitrate_bps))
+                .fold(0, u64::saturating_add)
+        };
+        let host = self.host;
+        self.endpoint
+            .set_downlink_demand(sum_bitrates(&|track| track.subscriptions.contains_key(&host)));
+        self.endpoint.set_uplink_demand(sum_bitrates(&|track| track.publisher == host));
+        let previous = std::mem::replace(&mut self.manifest, manifest.clone());
         for track in manifest.tracks.values().filter(|track| track.publisher == self.host) {
             self.lost_tracks.retain(|name, edits| !edits.belongs_to(name, track));
         }
-        outputs.events.push_event(HostEvent::ManifestApplied(manifest));
+        // Otherwise only the pool relays have changed.
+        if manifest.version != previous.version {
+            outputs.events.push_event(HostEvent::ManifestApplied(manifest));
+        }
         let has_track = |edit: &mut Edit| self.publisher.has_track(edit.track);
         let edits = Vec::from_iter(self.renewals.deferred_edits.extract_if(.., has_track));
         if !edits.is_empty() {
@@ -365,6 +389,7 @@ impl Member {
 
     fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {
         self.has_topology_change = true;
+        self.relay.delivery.keyring.insert_joined_host(host, peer.public_key);
         if host != self.host {
             self.peers.insert(host, peer.clone());
             self.endpoint.upsert_peer(now, host, peer);

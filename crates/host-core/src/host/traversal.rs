@@ -52,6 +52,13 @@ impl HostCore {
         }
     }
 
+    /// Takes the total of the bytes that the machine has sent, about every 100 ms.
+    pub fn record_machine_bytes(&mut self, now: MonotonicTime, machine_bytes: u64) {
+        if let Some(member) = &mut self.member {
+            member.endpoint.record_machine_bytes(now, machine_bytes);
+        }
+    }
+
     /// Returns the names of the hosts that have not joined, or have left, expired or been revoked.
     pub fn list_absent_hosts(&self) -> Vec<String> {
         let Some(Member { host, manifest, peers, hidden_peers, .. }) = &self.member else {

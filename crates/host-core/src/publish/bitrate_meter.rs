@@ -1,4 +1,4 @@
-//! Compares an encoder's output with its declared bitrate.
+//! Compares an encoder's output with its declared and planned bitrates.
 
 use std::time::Duration;
 
@@ -12,9 +12,61 @@ const BURST_DURATION: Duration = Duration::from_millis(1500);
 const REPORT_DURATION: Duration = Duration::from_secs(5);
 /// A shorter group of pictures was probably ended by a keyframe request, so it shows no rate.
 const MIN_MEASURED_INTERVAL: Duration = Duration::from_millis(900);
+/// A mean bitrate spans whole groups of pictures for at least this long, or else twice as long.
+const MEAN_DURATION: Duration = Duration::from_secs(3);
+/// A raised bitrate is a multiple of this fraction of the declared one. Each change is a new route.
+const RAISE_STEP_DIVISOR: u64 = 8;
+/// How long a raised bitrate outlasts the last mean that needed it.
+const RAISE_HOLD_DURATION: Duration = Duration::from_secs(30);
 
-/// A token bucket, measured in seconds of the declared bitrate.
+/// The bitrate to plan for an encoder whose mean output exceeds the declared one.
+///
+/// None is lower than the declared one, because a silent voice or a still picture resumes at once.
+#[derive(Default)]
+pub(super) struct RaisedBitrate {
+    /// The start of the current mean, and the bytes since then.
+    window: Option<(MonotonicTime, usize)>,
+    /// The bitrate, and when a mean last needed it.
+    raise: Option<(u64, MonotonicTime)>,
+}
+
+impl RaisedBitrate {
+    pub fn record_frame(
+        &mut self,
+        now: MonotonicTime,
+        byte_count: usize,
+        declared_bps: u64,
+        is_keyframe: bool,
+    ) {
+        self.raise.take_if(|(raised_bps, _)| *raised_bps <= declared_bps);
+        let (started_at, window_bytes) = *self.window.get_or_insert((now, 0));
+        let elapsed = now - started_at;
+        if elapsed < MEAN_DURATION * if is_keyframe { 1 } else { 2 } {
+            self.window = Some((started_at, window_bytes + byte_count));
+            return;
+        }
+        self.window = Some((now, byte_count));
+        let mean_bps = window_bytes as f64 * 8.0 / elapsed.as_secs_f64();
+        let needed_bps =
+            (mean_bps as u64).next_multiple_of((declared_bps / RAISE_STEP_DIVISOR).max(1));
+        self.raise.take_if(|(_, needed_at)| now - *needed_at > RAISE_HOLD_DURATION);
+        if mean_bps > self.get_bitrate_bps().unwrap_or(declared_bps) as f64 * RATE_TOLERANCE {
+            self.raise = Some((needed_bps, now));
+        } else if let Some((raised_bps, needed_at)) = &mut self.raise
+            && needed_bps >= *raised_bps
+        {
+            *needed_at = now;
+        }
+    }
+
+    pub fn get_bitrate_bps(&self) -> Option<u64> {
+        self.raise.map(|(bitrate_bps, _)| bitrate_bps)
+    }
+}
+
+/// A token bucket, measured in seconds of the planned bitrate.
 pub(super) struct BitrateMeter {
+    pub raised: RaisedBitrate,
     /// The time at which the bucket was or will be empty, given the frames so far.
     empty_at: MonotonicTime,
     last_excess_at: MonotonicTime,
@@ -29,6 +81,7 @@ pub(super) struct BitrateMeter {
 impl Default for BitrateMeter {
     fn default() -> Self {
         Self {
+            raised: RaisedBitrate::default(),
             empty_at: MonotonicTime::MIN,
             last_excess_at: MonotonicTime::MIN,
             last_keyframe_at: MonotonicTime::MIN,
@@ -79,8 +132,9 @@ impl BitrateMeter {
         self.max_reserve.mul_f64(elapsed.div_duration_f64(self.keyframe_interval))
     }
 
+    /// Returns whether the encoder has recently exceeded the declared bitrate.
     pub fn is_exceeded(&self, now: MonotonicTime) -> bool {
-        now - self.last_excess_at < REPORT_DURATION
+        now - self.last_excess_at < REPORT_DURATION || self.raised.raise.is_some()
     }
 }
 
@@ -97,6 +151,26 @@ mod tests {
             meter.record_frame(MonotonicTime(index * 33_333), byte_count, 1_500_000, is_keyframe)
         });
         indices.collect()
+    }
+
+    #[test]
+    fn a_raised_bitrate_is_quantized_and_falls_only_after_the_hold_duration() {
+        let (mut raised, mut time_us) = (RaisedBitrate::default(), 0);
+        for (duration_s, actual_bps, expected_bps) in [
+            (20, 1_730_000, None),
+            (8, 2_100_000, Some(2_200_000)),
+            (60, 2_300_000, Some(2_200_000)),
+            (28, 0, Some(2_200_000)),
+            (12, 1_900_000, Some(2_000_000)),
+            (40, 1_600_000, None),
+        ] {
+            for index in 0..duration_s * 25 {
+                let byte_count = actual_bps / 8 / 25;
+                raised.record_frame(MonotonicTime(time_us), byte_count, 1_600_000, index % 50 == 0);
+                time_us += 40_000;
+            }
+            assert_eq!(raised.get_bitrate_bps(), expected_bps, "actual_bps={actual_bps}");
+        }
     }
 
     #[test]

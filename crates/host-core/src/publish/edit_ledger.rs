@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Duration;
 
 use trackmesh_protocol::edit::{AppliedEdit, Edit, EditOperation, Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
@@ -13,16 +14,14 @@ use crate::edit_witness::refuse_if_late;
 
 /// An edit enters the log this long before its target, so that many with one target arrive in time.
 const LOOKAHEAD_US: u64 = 30_000_000;
+/// Replaces the target in `scheduled`, so that the edit enters the log before the next frame.
+const DUE_AT_ONCE: SessionTimestamp = SessionTimestamp(0);
 /// The edits that one call of `take_background_changes` inserts, and the least that it removes.
 const BACKGROUND_EDIT_COUNT: usize = 20;
 /// That call removes at most this fraction of the clears, so that removal keeps up with any rate.
 const REMOVAL_DIVISOR: usize = 64;
-/// Exceeds the delay that ingest adds to a timestamp, except during a longer backlog.
-const ENDED_EDIT_RETENTION_US: u64 = 20_000_000;
-/// The directors list an ended edit for at least this long.
-const LISTED_CLEAR_AGE_US: u64 = 10_000_000;
-/// So many ended edits stay for longer, so that a later encoder keeps a `mask` and stays on air.
-const MIN_ENDED_EDIT_COUNT: usize = 16;
+/// Input that is further behind than this many clears is withheld, instead of keeping their masks.
+const MAX_ENDED_EDIT_COUNT: usize = 1024;
 /// How far B-frames or the encoder of another rendition usually put a frame behind an earlier one.
 const MAX_REORDER_US: u64 = 400_000;
 /// The same for a frame that is known to be a B-frame, at any frame rate.
@@ -34,6 +33,16 @@ struct DelayedStart {
     decided_at: SessionTimestamp,
     /// Whether a frame has shown that reordering does not explain the target.
     has_withheld_frame: bool,
+}
+
+/// An edit that hid content, and that a `clear` ends.
+struct EndedEdit {
+    /// The capture time from which content may be shown. The clear's target is no earlier.
+    ended_at: SessionTimestamp,
+    /// False if `ended_at` is a frame timestamp that the crew has named.
+    is_real_time: bool,
+    /// `Blank` if the edit also stands for earlier ones, which are no longer known.
+    operation: EditOperation,
 }
 
 pub(super) struct EditLedger {
@@ -52,10 +61,10 @@ pub(super) struct EditLedger {
     clears: BTreeMap<(SessionTimestamp, EditId), EditId>,
     /// The greatest target of a `clear` that has left `clears`, unless its edit never started.
     newest_removed_clear: Option<SessionTimestamp>,
-    /// The operations that those clears ended recently, by the clear's target and the edit's ID.
-    ended: BTreeMap<(SessionTimestamp, EditId), EditOperation>,
-    /// The greatest target that has left `ended`, or that only an earlier incarnation may have known.
-    newest_expired_clear: Option<SessionTimestamp>,
+    /// By the target and the ID of the `clear`. An entry outlasts both edits.
+    ended: BTreeMap<(SessionTimestamp, EditId), EndedEdit>,
+    /// How far the timestamps of the track's input are expected to be past its capture times.
+    pub input_delay: Duration,
     /// The edits that are still in the log and no longer in `in_force`.
     removed: Vec<EditId>,
     /// Decisions whose verdict is not committed yet.
@@ -67,12 +76,7 @@ pub(super) struct EditLedger {
 }
 
 impl EditLedger {
-    pub fn new(
-        incarnation: Incarnation,
-        joined_at: SessionTimestamp,
-        inherited_timestamp: Option<SessionTimestamp>,
-    ) -> Self {
-        let unlisted_through = SessionTimestamp(joined_at.0.saturating_sub(LISTED_CLEAR_AGE_US));
+    pub fn new(incarnation: Incarnation, inherited_timestamp: Option<SessionTimestamp>) -> Self {
         Self {
             incarnation,
             newest_timestamp: None,
@@ -83,7 +87,7 @@ impl EditLedger {
             clears: BTreeMap::new(),
             newest_removed_clear: None,
             ended: BTreeMap::new(),
-            newest_expired_clear: (incarnation.0 > 1).then_some(unlisted_through),
+            input_delay: Duration::ZERO,
             removed: Vec::new(),
             decisions: BTreeMap::new(),
             inherited: BTreeMap::new(),
@@ -122,22 +126,41 @@ impl EditLedger {
         }
         let bound = self.newest_timestamp.max(self.inherited_timestamp);
         let after_bound = bound.map(|bound| SessionTimestamp(bound.0.saturating_add(1)));
-        // A frame that is still to be sent may have been captured under the edit that a `clear` ends.
-        let get_operation = |id| self.in_force.get(&id).map(|cleared| cleared.operation);
-        let min_target = if edit.operation.is_revealing(get_operation) {
-            session_time
-        } else {
-            oldest_timestamp
-        };
-        let target = edit.target.unwrap_or(after_bound.unwrap_or_default().max(min_target));
-        let new_verdict = match refuse_if_late(target, self.newest_timestamp) {
+        let min_target = edit.min_target.map_or(oldest_timestamp, |it| it.max(session_time));
+        let requested = edit.target.unwrap_or(after_bound.unwrap_or_default().max(min_target));
+        // Subscribers infer a refusal from the requested target, so the delay rescues no late `clear`.
+        let new_verdict = match refuse_if_late(requested, self.newest_timestamp) {
             Some(refusal) => refusal,
-            None if Some(target) <= bound => Verdict::Refused(Refusal::PublisherUnavailable),
-            None => Verdict::Accepted { target },
+            None if Some(requested) <= bound => Verdict::Refused(Refusal::PublisherUnavailable),
+            None if edit.min_target.is_some()
+                && self.find_hiding_operation(edit, requested).is_some() =>
+            {
+                let delay_us = self.input_delay.as_micros() as u64;
+                Verdict::Accepted { target: SessionTimestamp(requested.0.saturating_add(delay_us)) }
+            }
+            None => Verdict::Accepted { target: requested },
         };
         let verdict = *self.decisions.entry(edit.id).or_insert(new_verdict);
         self.enforce_verdict(edit, verdict, session_time);
         Some(verdict)
+    }
+
+    /// If `clear` ends an edit that hides content before `end`, returns that edit's operation.
+    fn find_hiding_operation(&self, clear: &Edit, end: SessionTimestamp) -> Option<EditOperation> {
+        let EditOperation::Clear { edit_id } = clear.operation else { return None };
+        let (operation, start) = match self.in_force.get(&edit_id) {
+            Some(edit) => (edit.operation, Some(edit.target_timestamp_us)),
+            None => self.inherited.get(&edit_id).map(|edit| (edit.operation, edit.target))?,
+        };
+        // Before its target, a next-frame edit already covers what is captured. So does an edit that
+        // starts where another ends, as a moved mask does.
+        let is_in_effect = start.is_none_or(|start| {
+            let mut ended = self.ended.range((start, EditId(0))..=(start, EditId(u64::MAX)));
+            start < end
+                || self.delayed_targets.contains_key(&start)
+                || ended.any(|((_, id), _)| *id != clear.id)
+        });
+        (operation.hides_content() && is_in_effect).then_some(operation)
     }
 
     fn enforce_verdict(&mut self, edit: &Edit, verdict: Verdict, session_time: SessionTimestamp) {
@@ -150,12 +173,31 @@ impl EditLedger {
         if self.in_force.get(&id) == applied.as_ref() {
             return;
         }
+        if let Some(previous) = self.in_force.get(&id) {
+            self.ended.remove(&(previous.target_timestamp_us, id));
+        }
         self.remove_edit(id);
         let Some(applied) = applied else { return };
         self.in_force.insert(id, applied);
-        self.scheduled.insert((applied.target_timestamp_us, id));
+        // Subscribers infer a refusal from a frame at the requested target whose log lacks the edit.
+        let is_postponed = edit.target.is_some_and(|it| it < applied.target_timestamp_us);
+        self.scheduled
+            .insert((if is_postponed { DUE_AT_ONCE } else { applied.target_timestamp_us }, id));
         if let EditOperation::Clear { edit_id } = operation {
-            self.clears.insert((applied.target_timestamp_us, id), edit_id);
+            let target = applied.target_timestamp_us;
+            self.clears.insert((target, id), edit_id);
+            if let Some(operation) = self.find_hiding_operation(edit, target) {
+                // The directors list only the last of the old clears.
+                let is_inherited = edit.incarnation != self.incarnation;
+                let operation = if is_inherited { EditOperation::Blank } else { operation };
+                let ended_at = edit.min_target.unwrap_or(target);
+                let is_real_time = edit.min_target.is_some();
+                self.ended.entry((target, id)).or_insert(EndedEdit {
+                    ended_at,
+                    is_real_time,
+                    operation,
+                });
+            }
         } else if edit.target.is_none()
             && applied.target_timestamp_us > session_time
             && !matches!(operation, EditOperation::Gain { .. })
@@ -174,10 +216,11 @@ impl EditLedger {
         {
             self.newest_removed_clear =
                 self.newest_removed_clear.max(Some(edit.target_timestamp_us));
-            let operation = self.in_force[&edit_id].operation;
-            self.ended.insert((edit.target_timestamp_us, edit_id), operation);
         }
-        if !self.scheduled.remove(&(edit.target_timestamp_us, id)) {
+        if ![edit.target_timestamp_us, DUE_AT_ONCE]
+            .iter()
+            .any(|it| self.scheduled.remove(&(*it, id)))
+        {
             self.removed.push(id);
         }
     }
@@ -190,26 +233,32 @@ impl EditLedger {
             || clears.any(|((target, _), edit_id)| self.starts_before(*edit_id, *target))
     }
 
-    /// Lists the operations that may have ended after `first` and at or before `last`, other than
-    /// gains that a later gain has replaced. One that is no longer known counts as a `blank`.
-    pub fn list_ended_operations(
+    /// Lists the operations that have ended by `timestamp`, and still applied to a frame that was
+    /// captured at `captured_at` and could have reached the host at `arrived_at`.
+    pub fn iter_ended_operations(
         &self,
-        first: SessionTimestamp,
-        last: SessionTimestamp,
-    ) -> Vec<EditOperation> {
-        let is_gain = |operation| matches!(operation, EditOperation::Gain { .. });
-        let newest_gain = (self.in_force.values())
-            .rfind(|edit| is_gain(edit.operation) && edit.target_timestamp_us <= last)
-            .map(|edit| edit.id);
-        let range = (first, EditId(u64::MAX))..=(last, EditId(u64::MAX));
-        (self.clears.range(range.clone()))
-            .filter(|((target, _), id)| self.starts_before(**id, *target))
-            .map(|(_, id)| (*id, self.in_force[id].operation))
-            .chain(self.ended.range(range).map(|((_, id), operation)| (*id, *operation)))
-            .filter(|(id, operation)| !is_gain(*operation) || newest_gain <= Some(*id))
-            .map(|(_, operation)| operation)
-            .chain((self.newest_expired_clear >= Some(first)).then_some(EditOperation::Blank))
-            .collect()
+        [captured_at, arrived_at]: [SessionTimestamp; 2],
+        timestamp: SessionTimestamp,
+    ) -> impl Iterator<Item = EditOperation> {
+        let later = self.ended.range((captured_at, EditId(u64::MAX))..);
+        (later.take_while(move |((target, _), _)| *target <= timestamp))
+            .filter(move |(_, it)| {
+                it.ended_at > if it.is_real_time { captured_at } else { arrived_at }
+            })
+            .map(|(_, edit)| edit.operation)
+    }
+
+    /// Returns the last capture time that an edit has hidden, if the track ends at `session_time`.
+    pub fn find_end_of_hiding(&self, session_time: SessionTimestamp) -> Option<SessionTimestamp> {
+        let is_hiding = self.in_force.values().any(|edit| edit.operation.hides_content());
+        let cleared_at = self.ended.values().map(|edit| edit.ended_at.min(session_time)).max();
+        is_hiding.then_some(session_time).or(cleared_at)
+    }
+
+    /// Withholds the input that may have been captured before `ended_at`, under another track's edit.
+    pub fn record_earlier_hiding(&mut self, ended_at: SessionTimestamp) {
+        let edit = EndedEdit { ended_at, is_real_time: true, operation: EditOperation::Blank };
+        self.ended.insert((ended_at, EditId(0)), edit);
     }
 
     fn starts_before(&self, id: EditId, timestamp: SessionTimestamp) -> bool {
@@ -236,7 +285,15 @@ impl EditLedger {
                 Verdict::Indeterminate { target }
             };
             let incarnation = self.incarnation;
-            Edit { id, track, incarnation, target: Some(target), operation, verdict }
+            Edit {
+                id,
+                track,
+                incarnation,
+                target: Some(target),
+                operation,
+                verdict,
+                min_target: None,
+            }
         })
     }
 
@@ -307,18 +364,24 @@ impl EditLedger {
         for id in Vec::from_iter(pairs.flatten()) {
             self.remove_edit(id);
         }
-        let retained_from = session_time.0.saturating_sub(ENDED_EDIT_RETENTION_US);
-        let excess_count = self.ended.len().saturating_sub(MIN_ENDED_EDIT_COUNT);
-        let expired = (self.ended)
-            .extract_if(..(SessionTimestamp(retained_from), EditId(0)), |_, _| true)
-            .take(excess_count);
-        self.newest_expired_clear =
-            expired.map(|((target, _), _)| target).max().max(self.newest_expired_clear);
+        self.merge_oldest_ended_edits(oldest_timestamp);
         self.delayed_targets.retain(|target, _| *target >= oldest_timestamp);
         let mut changes = self.take_changes(session_time, usize::MAX);
         let near_timestamp = SessionTimestamp(session_time.0.saturating_add(LOOKAHEAD_US));
         changes.extend(self.take_changes(near_timestamp, BACKGROUND_EDIT_COUNT));
         changes
+    }
+
+    /// Bounds `ended`, apart from the clears that are still in `clears`.
+    fn merge_oldest_ended_edits(&mut self, oldest_timestamp: SessionTimestamp) {
+        while self.ended.len() > MAX_ENDED_EDIT_COUNT + self.clears.len()
+            && self.ended.keys().nth(1).is_some_and(|(target, _)| *target < oldest_timestamp)
+            && let Some((_, oldest)) = self.ended.pop_first()
+            && let Some(next) = self.ended.values_mut().next()
+        {
+            next.ended_at = next.ended_at.max(oldest.ended_at);
+            (next.is_real_time, next.operation) = (true, EditOperation::Blank);
+        }
     }
 
     /// Returns all removals, and up to `max_count` insertions with a target up to `max_target`.

@@ -28,10 +28,16 @@ pub enum PublishError {
         oldest: SessionTimestamp,
         newest: SessionTimestamp,
     },
-    #[error(
-        "frame withheld, because it may have waited over 400 ms while the host was paused, or in the encoder while an edit ended"
-    )]
+    #[error("frame withheld, because it may have waited over 400 ms while the host was paused")]
     UnknownFrameAge,
+    #[error(
+        "frame withheld, because it may have been captured under an edit, a break or talkback that has ended; if this lasts and the encoder is live, run trackmesh edit confirm-input (confirm_input)"
+    )]
+    PrecedesClear,
+    #[error(
+        "frame withheld, because its track has had an edit, a break or talkback, and the host missed the encoder's start or lost its time; restart the encoder or, if it is live, run trackmesh edit confirm-input (confirm_input)"
+    )]
+    UnverifiedInput,
     #[error("frame withheld until edit_id={edit}, sent before this host restarted, has a verdict")]
     EditUnsettled { edit: EditId },
     #[error(
@@ -40,4 +46,8 @@ pub enum PublishError {
     PrecedesNextFrameEdit { target: SessionTimestamp },
     #[error("frame withheld, because it may show what an edit hides, and {0}")]
     StageUnavailable(StageError),
+    #[error(
+        "frame withheld from an edit until the first keyframe after it, because it may hold a picture and is not H.264 in Annex B; if the payloads hold no picture, add format=opaque to the URL of /v1/publish"
+    )]
+    UndeclaredFormat,
 }

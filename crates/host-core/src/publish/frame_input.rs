@@ -1,32 +1,22 @@
-//! Takes an encoder's frame, and decides what each stream of its track carries for it.
+//! Takes an encoder's frame, checks it, and decides which edits apply to it.
 
 use std::time::Duration;
 
-use trackmesh_protocol::edit::EditOperation;
-use trackmesh_protocol::ids::StreamId;
-use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_TIMESTAMP_LEAD};
 use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::stage::{StageJob, StageOutput};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::edit_ledger::{EditLedger, compute_min_timestamp};
 use super::frame_output::SendContext;
 use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
-use super::source_gate::{PayloadKind, StreamFormat, starts_with_b_slice};
+use super::payload_format::{PayloadKind, StreamFormat, starts_with_b_slice};
+use super::stage_jobs::SourcePicture;
 use super::stage_output::SourcePosition;
 use super::track::PublishedTrack;
-use super::{
-    MAX_TIMESTAMP_LEAD_US, PublishError, PublishReceipt, StageError, SubmittedFrame,
-    compute_oldest_timestamp,
-};
-use crate::control::ENCODER_TIMEOUT;
-use crate::event::HostEvent;
+use super::{PublishError, PublishReceipt, SubmittedFrame, compute_oldest_timestamp};
+use crate::delivery::Delivery;
 use crate::links::FRAME_LIFETIME;
 
-/// How far B-frames may put a frame's presentation ahead of its submission.
-const MAX_REORDER_TIME: Duration = Duration::from_secs(2);
-/// Exceeds the lead that ingest gives its timestamps. A greater one is an encoder's error.
-const MAX_INHERITED_LEAD: Duration = Duration::from_secs(3);
 /// Keeps timestamps distinct on the 90 kHz clock of MPEG-TS.
 const MIN_TIMESTAMP_STEP_US: u64 = 100;
 
@@ -44,8 +34,11 @@ impl PublishedTrack {
             .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
         let now = context.links.now;
         let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
+        self.record_input_delay(submitted);
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
-            .and_then(|()| estimate_capture_time(now, submitted, timestamp))
+            .and_then(|()| self.validate_return_to_program(context, submitted))
+            .and_then(|()| self.list_passed_operations(submitted, timestamp, kind.is_h264()))
+            .and_then(|_| estimate_capture_time(now, submitted, timestamp))
             .inspect_err(|error| {
                 if let PublishError::PrecedesNextFrameEdit { target } = error {
                     self.edits.record_withheld_frame(*target);
@@ -53,11 +46,7 @@ impl PublishedTrack {
                 }
                 self.refuse_frame(context, input, submitted, kind, timestamp)
             })?;
-        let size_check = self.streams[input].validate_size(
-            context.links,
-            submitted.payload.len(),
-            context.uplink_limit_bps,
-        );
+        let size_check = self.streams[input].validate_size(context.links, submitted.payload.len());
         // The stage may still make smaller pictures of an H.264 frame.
         if !kind.is_h264() {
             size_check.clone()?;
@@ -72,37 +61,33 @@ impl PublishedTrack {
         let mut is_excess = false;
         if let Some(payload) = payload {
             let (queue, keyframe) = (&mut self.streams[input].queue, submitted.metadata.keyframe);
-            if queue.is_empty() && (content == Content::Source || !kind.is_h264()) {
+            let is_due = queue.is_empty() && frame.due_at <= now;
+            if is_due && (content == Content::Source || !kind.is_h264()) {
                 is_excess = self.send_frame(context, input, sequence, &frame, keyframe, payload);
             } else {
                 let queued = QueuedFrame { frame, content, keyframe, payload: payload.to_vec() };
                 queue.push_frame(now, sequence, queued);
-            }
-            self.flush_queues(context);
-            // The new subscriber's own request would arrive a round trip later.
-            if self.streams[input].needs_keyframe {
-                context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
+                is_excess = self.streams[input].meter.is_exceeded(now);
             }
         }
+        self.flush_queues(context);
+        // The new subscriber's own request would arrive a round trip later.
+        if payload.is_some() && self.streams[input].needs_keyframe {
+            context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
+        }
         context.links.events.counters.published_frames += 1;
-        let incarnation = context.incarnation;
-        Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess })
+        let (incarnation, warning) = (context.incarnation, self.find_warning(now, input));
+        Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess, warning })
     }
 
-    /// Returns `session_time`, unless the stream's previous encoder was slightly ahead of it, or an
-    /// earlier incarnation of the track was.
+    /// Returns `session_time`, unless the stream's previous frame is still ahead of it.
     fn choose_default_timestamp(
         &self,
         input: usize,
         session_time: SessionTimestamp,
     ) -> SessionTimestamp {
-        let advance = |it: SessionTimestamp| SessionTimestamp(it.0 + MIN_TIMESTAMP_STEP_US);
-        let earliest = self.held_through.map(advance).into_iter().fold(session_time, Ord::max);
-        let newest = self.streams[input].gate.newest_timestamp.filter(|newest| {
-            (*newest > session_time && *newest >= earliest)
-                && Duration::from_micros(newest.0 - earliest.0) <= MAX_INHERITED_LEAD
-        });
-        newest.map_or(earliest, advance)
+        let newest = self.streams[input].gate.newest_timestamp.filter(|it| *it > session_time);
+        newest.map_or(session_time, |newest| SessionTimestamp(newest.0 + MIN_TIMESTAMP_STEP_US))
     }
 
     /// Numbers and classifies a frame, also one that is then refused, so that readers see the gap.
@@ -113,7 +98,7 @@ impl PublishedTrack {
         SubmittedFrame { metadata, payload, annotations, .. }: &SubmittedFrame,
         timestamp: SessionTimestamp,
     ) -> (u64, PayloadKind) {
-        let (now, is_restarted) = (context.links.now, context.incarnation.0 > 1);
+        let now = context.links.now;
         let previous_sequence = self.streams[input].last_sequence;
         let sequence = self.assign_sequence(input, timestamp);
         let is_derived = self.is_derived(now, input);
@@ -123,14 +108,19 @@ impl PublishedTrack {
         }
         stream.last_input_at = Some(now);
         if annotations.starts_connection {
-            stream.gate.start_connection();
+            stream.format = StreamFormat::Unknown;
         }
+        let previous_format = stream.format;
         let kind = match self.descriptor.kind {
             TrackKind::Video => {
-                stream.gate.classify_payload(payload, metadata.keyframe, annotations, is_restarted)
+                stream.format.classify_payload(payload, metadata.keyframe, annotations.is_opaque)
             }
             TrackKind::Audio => PayloadKind::Opaque,
         };
+        // The first frames of a connection may be predicted from pictures that an edit hid.
+        if stream.format != previous_format {
+            stream.gate.close();
+        }
         let changes_source = annotations.starts_connection || is_derived;
         let follows_loss = std::mem::take(&mut stream.has_input_loss)
             || annotations.follows_loss
@@ -148,27 +138,6 @@ impl PublishedTrack {
         (sequence, kind)
     }
 
-    pub fn has_encoder(&self, now: MonotonicTime, index: usize) -> bool {
-        self.streams[index].last_input_at.is_some_and(|time| now - time < ENCODER_TIMEOUT)
-    }
-
-    /// Returns whether the stage would produce the stream `index` from a frame of the source.
-    pub fn is_derivable(&self, now: MonotonicTime, index: usize) -> bool {
-        (1..=self.descriptor.renditions.len()).contains(&index)
-            && self.streams[0].gate.format == StreamFormat::H264
-            && !self.has_encoder(now, index)
-    }
-
-    /// Returns whether the stage produces the stream `index` from the source.
-    fn is_derived(&self, now: MonotonicTime, index: usize) -> bool {
-        self.is_derivable(now, index) && self.has_encoder(now, 0)
-    }
-
-    /// Returns the stream whose encoder feeds the stream `index`.
-    pub fn find_input(&self, now: MonotonicTime, index: usize) -> usize {
-        if self.is_derived(now, index) { 0 } else { index }
-    }
-
     /// The stage still decodes the frame, and encodes those that refer to it.
     fn refuse_frame(
         &mut self,
@@ -182,9 +151,12 @@ impl PublishedTrack {
             return;
         }
         self.streams[input].gate.refuse_frame(kind);
+        self.streams[input].stage.refused_frame_at = Some(context.links.now);
         if submitted.payload.len() > MAX_FRAME_BYTES {
             self.streams[input].stage.invalidate_references();
-        } else if let Some(job) = self.start_job(context, input, submitted, kind, timestamp) {
+        } else if let Some(job) =
+            self.start_job(context, input, submitted, kind == PayloadKind::Idr, timestamp)
+        {
             self.submit_job(context, input, job);
         }
     }
@@ -197,29 +169,36 @@ impl PublishedTrack {
         timestamp: SessionTimestamp,
         captured_at: MonotonicTime,
     ) -> Result<AdmittedFrame, PublishError> {
-        let (edit_logs, incarnation) = (&mut context.relay.delivery.edit_logs, context.incarnation);
+        let Delivery { edit_logs, keyring, .. } = &mut context.relay.delivery;
+        let incarnation = context.incarnation;
         let min_timestamp = compute_min_timestamp(compute_oldest_timestamp(submitted.session_time));
         let changes = self.edits.record_frame(timestamp);
-        edit_logs.append_changes(self.id, incarnation, changes, min_timestamp);
+        edit_logs.append_changes(keyring, self.id, incarnation, changes, min_timestamp);
         let edit_version = edit_logs.get_version(self.id, incarnation);
         let edits = edit_logs
             .select_edits(self.id, incarnation, edit_version, timestamp)
             .ok_or(PublishError::NotJoined)?;
-        let is_held =
-            submitted.is_held || Some(timestamp) <= context.held_through.max(self.held_through);
+        let is_held = submitted.is_held || Some(timestamp) <= context.held_through;
         let is_encoder_keyframe = submitted.metadata.keyframe;
+        // Under a `mute`, the frames must not show when the host speaks.
+        let is_silent = submitted.annotations.is_silent
+            && self.descriptor.kind == TrackKind::Audio
+            && !edits.removes_payload();
         Ok(AdmittedFrame {
             timestamp,
             captured_at,
+            input_delay: self.compute_audio_input_delay(submitted),
             submitted_at: context.links.now,
+            due_at: context.links.now
+                + Duration::from_micros(timestamp.0.saturating_sub(submitted.session_time.0)),
             edit_version,
             edits,
             is_held,
             is_encoder_keyframe,
+            is_silent,
         })
     }
 
-    /// Queues the frame in the streams that the stage encodes, and gives the stage its job.
     /// Returns what the stream `input` carries; the caller sends a `Source` or a `Format`.
     fn distribute_frame(
         &mut self,
@@ -232,187 +211,52 @@ impl PublishedTrack {
     ) -> Result<Content, PublishError> {
         let (now, timestamp, is_idr) =
             (context.links.now, frame.timestamp, kind == PayloadKind::Idr);
+        let passed_operations =
+            self.list_passed_operations(submitted, timestamp, kind.is_h264())?;
+        let earliest_capture = self.compute_earliest_capture(submitted);
         let stream = &mut self.streams[input];
-        let newest = stream.gate.newest_timestamp;
-        let passed_operations = list_passed_operations(submitted, timestamp, &self.edits);
+        let position = SourcePosition::new(timestamp, is_idr, stream.gate.newest_timestamp);
         let is_edited = !frame.edits.is_empty() || !passed_operations.is_empty();
         // Subscribers that get the stage's pictures lack the references of the source.
-        if submitted.annotations.is_recovery_point && !stream.stage_output.is_active {
-            let added_delay = submitted.annotations.added_delay;
-            stream.gate.open_at_recovery_point(timestamp, added_delay, &self.edits);
+        let is_recovery_point =
+            submitted.annotations.is_recovery_point && !stream.stage_output.is_active;
+        if is_recovery_point || matches!(kind, PayloadKind::Undeclared { .. }) {
+            stream.gate.open_without_keyframe(timestamp, earliest_capture, &self.edits);
         }
         let is_edited = is_edited || submitted.annotations.quarter_turns != 0;
         let is_unedited = stream.gate.admit_frame(kind, timestamp, is_edited, &self.edits);
         let removes_payload = frame.edits.removes_payload();
         let reveals_muted_audio = self.descriptor.kind == TrackKind::Audio
             && stream.opus_gate.reveals_muted_audio(submitted.payload, frame, &self.edits);
+        let is_omitted = stream.silence_gate.omit_frame(frame);
         match kind {
-            PayloadKind::Idr | PayloadKind::Dependent => {}
-            _ if removes_payload => return Ok(Content::Format),
-            _ if reveals_muted_audio => return Ok(Content::Lost),
-            PayloadKind::Undecodable { .. } if !is_unedited => {
-                if frame.edits.is_empty() || submitted.annotations.awaits_first_keyframe {
+            PayloadKind::Idr | PayloadKind::Dependent => {
+                let operations = frame.edits.iter().map(|edit| edit.operation);
+                let operations = operations.chain(passed_operations).collect();
+                let picture = SourcePicture {
+                    submitted,
+                    frame,
+                    sequence,
+                    position,
+                    operations,
+                    is_edited,
+                    is_unedited,
+                };
+                self.distribute_picture(context, input, picture)
+            }
+            _ if removes_payload => Ok(Content::Format),
+            _ if reveals_muted_audio => Ok(Content::Lost),
+            _ if is_omitted => {
+                stream.chain.skip_frame(sequence);
+                Ok(Content::Skipped)
+            }
+            PayloadKind::Undeclared { .. } if !is_unedited => {
+                if frame.edits.is_empty() {
                     context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
                 }
-                return Err(PublishError::StageUnavailable(StageError::UnsupportedCodec));
+                Err(PublishError::UndeclaredFormat)
             }
-            _ => return Ok(Content::Source),
-        }
-        // An encoder that takes over from the stage may start at a picture that was already sent.
-        let is_repeated = Some(sequence) <= stream.last_sent_sequence;
-        if is_repeated {
-            stream.gate.close();
-        }
-        let position = SourcePosition::new(sequence, timestamp, is_idr, newest);
-        let boundary = position.boundary;
-        let mut job = self.start_job(context, input, submitted, kind, timestamp);
-        let stage_error = self.streams[input].stage.find_error();
-        let mut own_content = Content::Lost;
-        let mut lacks_stage = false;
-        for index in self.list_outputs(now, input) {
-            let has_readers = self.has_readers(context, index);
-            let stream = &mut self.streams[index];
-            stream.queue.record_boundary(boundary);
-            let is_own = index == input;
-            let content = if is_own && is_repeated {
-                Content::Lost
-            } else if removes_payload {
-                Content::Format
-            } else if is_own && is_unedited {
-                Content::Source
-            } else if !has_readers || frame.is_held || boundary.is_none() && stream.queue.is_empty()
-            {
-                Content::Lost
-            } else if let (Some(job), None) = (&mut job, &stage_error) {
-                job.outputs.push(self.plan_output(now, input, index, position));
-                Content::Awaited
-            } else {
-                lacks_stage = true;
-                Content::Lost
-            };
-            let stream = &mut self.streams[index];
-            stream.stage_output.is_active = content == Content::Awaited;
-            if is_own {
-                own_content = content;
-            } else {
-                // An encoder that takes over the stream must start at an IDR picture.
-                stream.gate.close();
-            }
-            let is_format = content == Content::Format;
-            if content == Content::Awaited || !is_own && is_format {
-                let payload =
-                    if is_format { submitted.annotations.format.to_vec() } else { Vec::new() };
-                let queued =
-                    QueuedFrame { frame: frame.clone(), content, keyframe: is_idr, payload };
-                stream.queue.push_frame(now, sequence, queued);
-            }
-        }
-        lacks_stage |= self.list_outputs(now, input).len() > 1
-            && self.streams[input].stage.is_restart_due(now);
-        let awaits_idr = job.is_none() && lacks_stage
-            || !is_unedited && !is_edited && self.streams[input].gate.may_open_at_idr();
-        if awaits_idr {
-            context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
-        }
-        if let Some(mut job) = job {
-            let operations = frame.edits.iter().map(|edit| edit.operation);
-            add_hidden_regions(&mut job, operations.chain(passed_operations));
-            self.submit_job(context, input, job);
-        }
-        match stage_error {
-            Some(error) if own_content == Content::Lost && self.has_readers(context, input) => {
-                Err(PublishError::StageUnavailable(error))
-            }
-            _ => Ok(own_content),
-        }
-    }
-
-    /// Returns the streams that carry the frames of the stream `input`.
-    pub fn list_outputs(&self, now: MonotonicTime, input: usize) -> Vec<usize> {
-        let is_output =
-            |index: &usize| *index == input || input == 0 && self.is_derived(now, *index);
-        (0..self.streams.len()).filter(is_output).collect()
-    }
-
-    fn has_readers(&self, context: &SendContext, index: usize) -> bool {
-        self.streams[index].route.is_some() || index == 0 && context.has_local_readers
-    }
-
-    /// Returns a job without outputs, if the stage decodes the frame.
-    fn start_job(
-        &mut self,
-        context: &SendContext,
-        input: usize,
-        submitted: &SubmittedFrame,
-        kind: PayloadKind,
-        timestamp: SessionTimestamp,
-    ) -> Option<StageJob> {
-        let (now, is_idr) = (context.links.now, kind == PayloadKind::Idr);
-        // A subscriber of any rendition may change to this one.
-        let has_readers = (0..self.streams.len()).any(|index| self.has_readers(context, index));
-        let stage = &mut self.streams[input].stage;
-        let is_idr = stage.select_start(is_idr, submitted.annotations.is_recovery_point);
-        stage.admit_job(now, timestamp, is_idr, has_readers).then(|| StageJob {
-            timestamp,
-            is_idr,
-            is_flush: false,
-            payload: submitted.payload.to_vec(),
-            quarter_turns: submitted.annotations.quarter_turns,
-            masks: Vec::new(),
-            crops: Vec::new(),
-            outputs: Vec::new(),
-        })
-    }
-
-    pub fn submit_job(&self, context: &mut SendContext, input: usize, job: StageJob) {
-        let input = StreamId { track: self.id, rendition: input as u8 };
-        context.links.events.push_event(HostEvent::StageJob { input, job: Box::new(job) });
-    }
-
-    fn plan_output(
-        &mut self,
-        now: MonotonicTime,
-        input: usize,
-        index: usize,
-        position: SourcePosition,
-    ) -> StageOutput {
-        let rendition = index as u8;
-        let mut deferrals = self.streams.iter().filter_map(|stream| stream.deferred.as_ref());
-        let is_switch_pending = deferrals.any(|it| it.awaited_renditions.contains(&rendition));
-        let stream = &mut self.streams[index];
-        stream.stage_output.needs_keyframe |= std::mem::take(&mut stream.needs_keyframe);
-        StageOutput {
-            rendition,
-            keyframe_from: stream.stage_output.schedule_keyframe(now, position, is_switch_pending),
-            max_size: (index != input)
-                .then(|| self.descriptor.renditions[index - 1].get_max_size()),
-            size_divisor: self.streams[input].stage.get_size_divisor(),
-            bitrate_bps: self.get_bitrate_bps(index),
-        }
-    }
-}
-
-/// Lists the ended edits under which `frame` may have been captured.
-fn list_passed_operations(
-    frame: &SubmittedFrame,
-    timestamp: SessionTimestamp,
-    edits: &EditLedger,
-) -> Vec<EditOperation> {
-    let stated_us = frame.metadata.timestamp_us.unwrap_or(frame.session_time).0;
-    let added_delay_us = frame.annotations.added_delay.as_micros() as u64;
-    let captured_at = SessionTimestamp(stated_us.saturating_sub(added_delay_us));
-    if captured_at >= timestamp {
-        return Vec::new();
-    }
-    edits.list_ended_operations(captured_at, timestamp)
-}
-
-fn add_hidden_regions(job: &mut StageJob, operations: impl Iterator<Item = EditOperation>) {
-    for operation in operations {
-        match operation {
-            EditOperation::Mask(region) => job.masks.push(region),
-            EditOperation::Crop(region) => job.crops.push(region),
-            _ => {}
+            _ => Ok(Content::Source),
         }
     }
 }
@@ -427,8 +271,7 @@ fn estimate_capture_time(
         return Ok(now - offset);
     }
     match frame.annotations.max_wait {
-        Duration::ZERO => Ok(now + offset.min(MAX_REORDER_TIME)),
-        max_wait if max_wait < FRAME_LIFETIME => Ok(now - max_wait),
+        max_wait if max_wait < FRAME_LIFETIME => Ok(now + offset - max_wait),
         _ => Err(PublishError::UnknownFrameAge),
     }
 }
@@ -443,15 +286,11 @@ fn validate_frame(
         return Err(PublishError::FrameTooLarge { payload_bytes: frame.payload.len() });
     }
     let oldest = compute_oldest_timestamp(frame.session_time);
-    let newest = SessionTimestamp(frame.session_time.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
+    let newest = SessionTimestamp(
+        frame.session_time.0.saturating_add(MAX_TIMESTAMP_LEAD.as_micros() as u64),
+    );
     if !(oldest..=newest).contains(&timestamp) {
         return Err(PublishError::TimestampOutOfRange { timestamp, oldest, newest });
-    }
-    let is_applied_by_stage = |operation: &EditOperation| {
-        kind.is_h264() && matches!(operation, EditOperation::Mask(_) | EditOperation::Crop(_))
-    };
-    if !list_passed_operations(frame, timestamp, edits).iter().all(is_applied_by_stage) {
-        return Err(PublishError::UnknownFrameAge);
     }
     if let Some(edit) = edits.find_unsettled_edit(timestamp) {
         return Err(PublishError::EditUnsettled { edit });

@@ -3,8 +3,6 @@
 use bytes::Bytes;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::Incarnation;
-use trackmesh_protocol::limits::MAX_FRAME_BYTES;
-use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
@@ -21,7 +19,6 @@ pub(super) struct SendContext<'a, 'b> {
     pub links: &'a mut Links<'b>,
     pub relay: &'a mut Relay,
     pub incarnation: Incarnation,
-    pub uplink_limit_bps: u64,
     pub held_through: Option<SessionTimestamp>,
     pub has_local_readers: bool,
 }
@@ -61,6 +58,7 @@ impl PublishedTrack {
             while let Some((sequence, mut queued)) =
                 self.streams[index].queue.pop_frame(context.links.now)
             {
+                self.complete_switch(context.links.now, index, sequence);
                 if queued.content == Content::Skipped {
                     self.streams[index].chain.skip_frame(sequence);
                 } else if self.admit_queued_frame(context, index, &mut queued) {
@@ -71,6 +69,17 @@ impl PublishedTrack {
                 } else {
                     self.streams[index].stage_output.is_decodable = false;
                 }
+            }
+            if self.streams[index].queue.is_empty() {
+                self.complete_switch(context.links.now, index, u64::MAX);
+            }
+            // The stage encodes nothing for such a route, so no frame would start its segment.
+            if self.is_derived(context.links.now, index)
+                && self.streams[index].has_unannounced_end()
+            {
+                let SendContext { links, relay, incarnation, .. } = context;
+                let edit_version = relay.delivery.edit_logs.get_version(self.id, *incarnation);
+                self.streams[index].send_idle_segment(links, relay, *incarnation, edit_version);
             }
         }
     }
@@ -97,16 +106,13 @@ impl PublishedTrack {
                 false
             }
             Content::Source | Content::Format => is_valid,
-            Content::Encoded => {
-                is_valid
-                    && Some(frame.timestamp) > stream.newest_sent_timestamp
-                    && payload.len() <= MAX_FRAME_BYTES
-                    && stream
-                        .validate_size(context.links, payload.len(), context.uplink_limit_bps)
-                        .is_ok()
-                    && stream.stage_output.admit_picture(*keyframe)
+            Content::Encoded
+                if is_valid && Some(frame.timestamp) > stream.newest_sent_timestamp =>
+            {
+                let size_check = stream.validate_size(context.links, payload.len());
+                stream.stage_output.admit_picture(*keyframe, size_check.err())
             }
-            Content::Awaited | Content::Skipped | Content::Lost => false,
+            Content::Encoded | Content::Awaited | Content::Skipped | Content::Lost => false,
         }
     }
 
@@ -122,16 +128,18 @@ impl PublishedTrack {
     ) -> bool {
         let now = context.links.now;
         let captured_at = frame.captured_at.min(now);
-        self.complete_switches(index, sequence);
+        self.complete_switch(now, index, sequence);
+        if keyframe {
+            self.complete_swap(index);
+        }
         let frame_type = match (keyframe, frame.is_encoder_keyframe) {
+            _ if frame.is_silent => FrameType::Silent,
             (false, _) => FrameType::Dependent,
             (true, true) if self.has_switching_subscriber(index) => FrameType::SwitchKeyframe,
-            (true, true) => FrameType::AlignedKeyframe,
-            (true, false) => FrameType::UnalignedKeyframe,
+            (true, _) => FrameType::Keyframe,
         };
-        let bitrate_bps = self.get_bitrate_bps(index);
+        let is_excess = self.measure_frame(now, index, &frame.edits, keyframe, payload.len());
         let stream = &mut self.streams[index];
-        let is_excess = stream.meter.record_frame(now, payload.len(), bitrate_bps, keyframe);
         if Some(sequence) <= stream.last_sent_sequence {
             stream.chain.discard_frame(sequence);
             return is_excess;
@@ -148,6 +156,7 @@ impl PublishedTrack {
                 previous_sequence,
                 timestamp: frame.timestamp,
                 captured_at,
+                input_delay: frame.input_delay,
                 frame_type,
                 excess: is_excess,
                 edit_version: frame.edit_version,
@@ -157,16 +166,9 @@ impl PublishedTrack {
             stream.needs_keyframe &= !keyframe;
             stream.is_keyframe_pending &= !keyframe;
         }
-        let output = &stream.stage_output;
-        // Subscribers of other renditions are already past an earlier keyframe of the stage.
-        let allows_switch = keyframe && (!output.is_active || output.has_switched_at(sequence));
-        if keyframe && !output.is_active && self.descriptor.kind == TrackKind::Video {
-            self.record_late_keyframe(index as u8, sequence);
-        }
-        self.adopt_deferred_routes(now, allows_switch.then_some(index as u8));
-        self.streams[index].complete_handover();
+        self.record_sent_frame(now, index, keyframe && !frame.is_held);
         if index == 0 && context.has_local_readers {
-            let payload = Bytes::copy_from_slice(payload);
+            let (buses, payload) = (&context.relay.delivery.buses, Bytes::copy_from_slice(payload));
             let (payload, format) = match frame.edits.removes_payload() {
                 true => (Bytes::new(), payload),
                 false => (payload, Bytes::new()),
@@ -182,10 +184,12 @@ impl PublishedTrack {
                     rendition: 0,
                     gap: previous_sequence
                         .map_or(sequence > 0, |it| Some(it) != last_sent_sequence),
+                    silent: frame.is_silent,
                     delay_us: to_microseconds_u32(now - captured_at),
                 },
                 previous_sequence,
                 kind: self.descriptor.kind,
+                bus: buses.select_own_bus(&self.descriptor, captured_at - frame.input_delay.total),
                 payload,
                 format,
                 expires_at: captured_at + FRAME_LIFETIME,

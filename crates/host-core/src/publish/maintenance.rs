@@ -86,7 +86,8 @@ impl PublishedTrack {
         }
         state.last_routed_at.retain(|host, _| self.descriptor.subscriptions.contains_key(host));
         for &host in self.descriptor.subscriptions.keys() {
-            let mut routes = self.streams.iter().filter_map(|stream| stream.route.as_ref());
+            let mut routes =
+                self.streams.iter().filter_map(|stream| stream.routes.current.as_ref());
             let routed_at = state.last_routed_at.get(&host);
             let is_recent = routed_at.is_some_and(|time| now - *time < PICTURE_HOLD_TIME);
             if let Some(base_version) = periodic_base.or(immediate_base.filter(|_| is_recent))
@@ -101,7 +102,7 @@ impl PublishedTrack {
 
     /// Call this before the routes change.
     pub fn record_routed_subscribers(&mut self, now: MonotonicTime) {
-        let routes = self.streams.iter().filter_map(|stream| stream.route.as_ref());
+        let routes = self.streams.iter().filter_map(|stream| stream.routes.current.as_ref());
         let hosts = routes.flat_map(|route| &route.nodes).map(|node| (node.host, now));
         self.edit_announcements.last_routed_at.extend(hosts);
     }
@@ -121,8 +122,8 @@ impl Publisher {
             if !is_still {
                 continue;
             }
-            let sent_streams =
-                (streams.iter().take(descriptor.renditions.len() + 1)).filter(|it| {
+            let sent_streams = (streams.iter().take(descriptor.list_renditions().len() + 1))
+                .filter(|it| {
                     it.last_sequence.max(it.chain.get_last_sequence()) <= it.last_sent_sequence
                 });
             let mut timestamps =

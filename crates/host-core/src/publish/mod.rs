@@ -1,6 +1,7 @@
 //! The tracks that this host publishes.
 
 mod bitrate_meter;
+mod capture_time;
 mod edit_ledger;
 mod error;
 mod frame_chain;
@@ -9,13 +10,18 @@ mod frame_output;
 mod maintenance;
 mod opus_gate;
 mod output_queue;
+mod payload_format;
+mod rendition_switch;
+mod segment_key;
+mod silence_gate;
 mod source_gate;
+mod source_report;
+mod stage_jobs;
 mod stage_output;
+mod stage_report;
 mod stage_session;
 mod stream;
-mod synthetic_payload;
 mod track;
-mod video_signature;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,18 +32,19 @@ use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::measurement::EncoderState;
+use trackmesh_protocol::manifest::{Manifest, TrackKind};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+pub use self::capture_time::CaptureTime;
 use self::edit_ledger::{EditLedger, compute_min_timestamp};
 pub use self::error::PublishError;
 use self::frame_output::SendContext;
-pub use self::source_gate::VideoCodec;
+pub use self::stage_report::StageWarning;
 pub use self::stage_session::{MAX_STAGE_JOBS, StageError};
 use self::track::PublishedTrack;
+use crate::delivery::Delivery;
 use crate::event::HostEvent;
 use crate::links::Links;
 use crate::relay::Relay;
@@ -46,13 +53,11 @@ use crate::relay::Relay;
 const RESTART_CLOCK_MARGIN_US: u64 = 150_000;
 /// The longest time for which a restarted host holds back all tracks for an earlier timestamp of one.
 const MAX_RESTART_HOLD_US: u64 = 2_000_000;
-/// How far a frame's timestamp may be ahead of the session clock.
-const MAX_TIMESTAMP_LEAD_US: u64 = 10_000_000;
 /// How often the edit logs advance without a frame.
 const EDIT_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Identifies a published frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PublishReceipt {
     pub incarnation: Incarnation,
     pub sequence: u64,
@@ -61,6 +66,7 @@ pub struct PublishReceipt {
     pub transfer_time: Duration,
     /// Whether the frame exceeds the track's bitrate, and so uses only idle uplinks.
     pub is_excess: bool,
+    pub warning: Option<StageWarning>,
 }
 
 /// What the source of a frame knows about it beyond its metadata.
@@ -75,23 +81,18 @@ pub struct FrameAnnotations {
     /// The frame may have waited this long to be read. That counts as its age, unless it has a
     /// timestamp in the past.
     pub max_wait: Duration,
-    /// How far ingest has moved the frame's timestamp past its capture time.
+    pub capture_time: CaptureTime,
+    /// How far ingest has moved the frame's timestamp past its capture time. It is at least 10 s
+    /// during an initial burst.
     pub added_delay: Duration,
     /// A decoder can start at this H.264 picture, although it is no IDR picture.
     pub is_recovery_point: bool,
     /// The clockwise rotation that the stage must apply.
     pub quarter_turns: u8,
-    /// What the source's frames have proven, also before the host joined or the track was added.
-    pub codec: Option<VideoCodec>,
-    /// The source has connected recently and has flagged no keyframe, so its format may be unknown.
-    pub awaits_first_keyframe: bool,
-}
-
-impl FrameAnnotations {
-    /// Updates `codec` for the source's next frame.
-    pub fn record_payload(&mut self, payload: &[u8]) {
-        self.codec = VideoCodec::detect(payload).or(self.codec);
-    }
+    /// The source states that its payloads hold no picture, so they pass a `mask` or `crop` unchanged.
+    pub is_opaque: bool,
+    /// The audio frame holds only silence or background noise, so it may be omitted.
+    pub is_silent: bool,
 }
 
 /// A frame as a local client submitted it.
@@ -109,7 +110,6 @@ pub(crate) struct SubmittedFrame<'a> {
 
 pub(crate) struct Publisher {
     host: HostId,
-    uplink_limit_bps: u64,
     /// Whether this host's own readers take `HostEvent::FramePublished`.
     pub has_local_readers: bool,
     pub incarnation: Incarnation,
@@ -124,6 +124,8 @@ pub(crate) struct Publisher {
     first_sequence: u64,
     /// The greatest timestamp that removed tracks sent.
     removed_timestamp: Option<SessionTimestamp>,
+    /// By kind, until when the edits of removed tracks hid content.
+    hidden_until: BTreeMap<TrackKind, SessionTimestamp>,
     /// The decisions for removed tracks whose verdict is not committed yet.
     removed_decisions: BTreeMap<EditId, Verdict>,
     newest_route_id: Option<RouteId>,
@@ -131,17 +133,11 @@ pub(crate) struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(
-        host: HostId,
-        incarnation: Incarnation,
-        joined_at: SessionTimestamp,
-        uplink_limit_bps: u64,
-    ) -> Self {
+    pub fn new(host: HostId, incarnation: Incarnation, joined_at: SessionTimestamp) -> Self {
         let inherited_timestamp = (incarnation.0 > 1)
             .then_some(SessionTimestamp(joined_at.0.saturating_add(RESTART_CLOCK_MARGIN_US)));
         Self {
             host,
-            uplink_limit_bps,
             has_local_readers: false,
             incarnation,
             inherited_timestamp,
@@ -150,6 +146,7 @@ impl Publisher {
             tracks: BTreeMap::new(),
             first_sequence: 0,
             removed_timestamp: None,
+            hidden_until: BTreeMap::new(),
             removed_decisions: BTreeMap::new(),
             newest_route_id: None,
             next_edit_update_at: None,
@@ -159,11 +156,8 @@ impl Publisher {
     /// Continues under a later `incarnation`, without routes and edits, as after a restart.
     pub fn renew(&mut self, incarnation: Incarnation, now: SessionTimestamp, manifest: &Manifest) {
         let inherited_timestamp = self.inherited_timestamp.max(self.find_sent_timestamp());
-        *self = Self {
-            inherited_timestamp,
-            ..Self::new(self.host, incarnation, now, self.uplink_limit_bps)
-        };
-        self.apply_manifest(manifest);
+        *self = Self { inherited_timestamp, ..Self::new(self.host, incarnation, now) };
+        self.apply_manifest(manifest, now);
     }
 
     /// Returns the greatest timestamp that this incarnation has sent.
@@ -175,10 +169,7 @@ impl Publisher {
     /// Lists the latest route of each stream.
     pub fn list_routes(&self) -> Vec<Arc<Route>> {
         let streams = self.tracks.values().flat_map(|track| &track.streams);
-        let routes = streams.filter_map(|stream| {
-            stream.deferred.as_ref().map(|deferred| &deferred.route).or(stream.route.as_ref())
-        });
-        routes.cloned().collect()
+        streams.filter_map(|stream| stream.routes.planned.clone()).collect()
     }
 
     fn build_context<'a, 'b>(
@@ -186,8 +177,8 @@ impl Publisher {
         links: &'a mut Links<'b>,
         relay: &'a mut Relay,
     ) -> SendContext<'a, 'b> {
-        let &Self { incarnation, uplink_limit_bps, held_through, has_local_readers, .. } = self;
-        SendContext { links, relay, incarnation, uplink_limit_bps, held_through, has_local_readers }
+        let &Self { incarnation, held_through, has_local_readers, .. } = self;
+        SendContext { links, relay, incarnation, held_through, has_local_readers }
     }
 
     /// `name` has no host prefix.
@@ -238,33 +229,22 @@ impl Publisher {
         }
     }
 
-    /// Returns the renditions that no encoder sends, and that the media stage can produce. Each has
-    /// the state of its source.
-    pub fn iter_derived_streams(
-        &self,
-        now: MonotonicTime,
-    ) -> impl Iterator<Item = (StreamId, EncoderState)> {
-        let tracks =
-            self.tracks.values().filter(move |track| track.streams[0].stage.is_available(now));
-        tracks.flat_map(move |track| {
-            let indexes =
-                (0..track.streams.len()).filter(move |index| track.is_derivable(now, *index));
-            let state = if track.has_encoder(now, 0) {
-                EncoderState::Sending
-            } else {
-                EncoderState::Stopped
-            };
-            indexes.map(move |index| {
-                (StreamId { track: track.id, rendition: index as u8 }, state.clone())
-            })
-        })
+    /// Returns when `release_due_frames` or `update_edits` is due, if a frame waits for it.
+    pub fn poll_timeout(&self) -> MonotonicTime {
+        let streams = self.tracks.values().flat_map(|track| &track.streams);
+        let queues = streams.map(|stream| &stream.queue).filter(|queue| !queue.is_empty());
+        let times = queues.flat_map(|queue| [queue.release_at, self.next_edit_update_at]);
+        times.flatten().min().unwrap_or(MonotonicTime::MAX)
     }
 
-    /// Returns when `update_edits` is due, if a frame waits for it.
-    pub fn poll_timeout(&self) -> MonotonicTime {
+    /// Sends the frames whose timestamp the clock has reached.
+    pub fn release_due_frames(&mut self, links: &mut Links, relay: &mut Relay) {
+        let is_due = |time| time <= links.now;
         let mut streams = self.tracks.values().flat_map(|track| &track.streams);
-        let has_queued_frame = streams.any(|stream| !stream.queue.is_empty());
-        self.next_edit_update_at.filter(|_| has_queued_frame).unwrap_or(MonotonicTime::MAX)
+        if streams.any(|stream| stream.queue.release_at.is_some_and(is_due)) {
+            let mut context = self.build_context(links, relay);
+            self.tracks.values_mut().for_each(|track| track.flush_queues(&mut context));
+        }
     }
 
     /// Advances the edit logs of this host's tracks, sends those whose encoder is silent, and reports
@@ -282,6 +262,7 @@ impl Publisher {
         self.next_edit_update_at = Some(links.now + EDIT_INTERVAL);
         let mut context = self.build_context(links, relay);
         for track in self.tracks.values_mut() {
+            track.review_switches(context.links.now);
             track.flush_queues(&mut context);
             track.flush_stages(&mut context);
             track.request_idle_keyframes(&mut context);
@@ -290,8 +271,8 @@ impl Publisher {
         let min_timestamp = compute_min_timestamp(oldest_timestamp);
         for (id, track) in &mut self.tracks {
             let changes = track.edits.take_background_changes(session_time, oldest_timestamp);
-            let edit_logs = &mut relay.delivery.edit_logs;
-            edit_logs.append_changes(*id, self.incarnation, changes, min_timestamp);
+            let Delivery { edit_logs, keyring, .. } = &mut relay.delivery;
+            edit_logs.append_changes(keyring, *id, self.incarnation, changes, min_timestamp);
             let edit_version = edit_logs.get_version(*id, self.incarnation);
             // Subscribers report the log of an earlier incarnation until they hear of this one.
             let is_unannounced = self.incarnation.0 > 1 && track.edits.newest_timestamp.is_none();
@@ -299,7 +280,9 @@ impl Publisher {
                 stream.send_idle_segment(links, relay, self.incarnation, edit_version);
             }
             // No segment ends a route that is removed, so its members still pass the changes on.
-            if edit_version > 0 && track.streams.iter().all(|stream| stream.route.is_none()) {
+            if edit_version > 0
+                && track.streams.iter().all(|stream| stream.routes.current.is_none())
+            {
                 relay.forward_edit_pages(links, self.host, *id, self.incarnation);
             }
         }
@@ -314,27 +297,47 @@ impl Publisher {
         relay.delivery.edit_logs.report_changes(links, manifest, session_time);
     }
 
-    pub fn apply_manifest(&mut self, manifest: &Manifest) {
-        for (_, track) in self.tracks.extract_if(.., |id, _| !manifest.tracks.contains_key(id)) {
+    /// Records that an edit hid a removed track of `kind` until `end`.
+    pub fn record_removed_hiding(&mut self, kind: TrackKind, end: SessionTimestamp) {
+        let latest = self.hidden_until.entry(kind).or_default();
+        *latest = end.max(*latest);
+    }
+
+    pub fn apply_manifest(&mut self, manifest: &Manifest, session_time: SessionTimestamp) {
+        let removed = self.tracks.extract_if(.., |id, _| !manifest.tracks.contains_key(id));
+        for (_, track) in Vec::from_iter(removed) {
             self.first_sequence = self.first_sequence.max(track.next_sequence);
             self.inherited_timestamp = self.inherited_timestamp.max(track.edits.newest_timestamp);
             self.removed_timestamp = self.removed_timestamp.max(track.edits.newest_timestamp);
             self.removed_decisions.extend(track.edits.iter_decisions());
+            if let Some(end) = track.edits.find_end_of_hiding(session_time) {
+                self.record_removed_hiding(track.descriptor.kind, end);
+            }
         }
+        let max_lateness_us = capture_time::MAX_LATENESS.as_micros() as u64;
+        self.hidden_until.retain(|_, end| session_time.0.saturating_sub(end.0) < max_lateness_us);
         for (id, descriptor) in
             manifest.tracks.iter().filter(|(_, track)| track.publisher == self.host)
         {
-            self.tracks
+            let track = self
+                .tracks
                 .entry(*id)
                 .and_modify(|track| track.update_descriptor(descriptor))
                 .or_insert_with(|| {
-                    PublishedTrack::new(
-                        *id,
-                        descriptor.clone(),
-                        EditLedger::new(self.incarnation, self.joined_at, self.inherited_timestamp),
-                        self.first_sequence,
-                    )
+                    let mut edits = EditLedger::new(self.incarnation, self.inherited_timestamp);
+                    // The encoder of a removed track may continue on this one, under any name.
+                    if let Some(end) = self.hidden_until.get(&descriptor.kind) {
+                        edits.record_earlier_hiding(*end);
+                    }
+                    PublishedTrack::new(*id, descriptor.clone(), edits, self.first_sequence)
                 });
+            let draws_track = |host: &HostId| {
+                let mut slots =
+                    manifest.hosts.get(host).into_iter().flat_map(|it| &it.layout.slots);
+                slots.any(|slot| slot.source.as_ref() == Some(&descriptor.name))
+            };
+            let readers = descriptor.subscriptions.keys().copied().chain([self.host]);
+            track.viewers = readers.filter(draws_track).collect();
         }
     }
 
@@ -349,29 +352,22 @@ impl Publisher {
         for route in routes {
             self.newest_route_id = self.newest_route_id.max(Some(route.id));
             if let Some(track) = self.tracks.get_mut(&route.stream.track) {
-                track.apply_route(now, route, routes);
+                track.plan_route(route);
             }
         }
-        for stream in self.tracks.values_mut().flat_map(|track| &mut track.streams) {
-            if stream.route.take_if(|route| is_removed(route.stream)).is_some() {
-                stream.deferred = None;
+        for track in self.tracks.values_mut() {
+            for stream in &mut track.streams {
+                stream.routes.planned.take_if(|route| is_removed(route.stream));
             }
+            track.review_switches(now);
         }
-    }
-
-    pub fn adopt_expired_deferrals(&mut self, now: MonotonicTime) {
-        self.tracks.values_mut().for_each(|track| track.adopt_deferred_routes(now, None));
     }
 
     /// Returns the greatest ID up to which every received route is adopted.
     pub fn get_adopted_route_id(&self) -> Option<RouteId> {
-        let deferrals = self
-            .tracks
-            .values()
-            .flat_map(|track| &track.streams)
-            .filter_map(|stream| stream.deferred.as_ref());
-        match deferrals.map(|deferred| deferred.first_route_id).min() {
-            Some(first_deferred) => first_deferred.0.checked_sub(1).map(RouteId),
+        let streams = self.tracks.values().flat_map(|track| &track.streams);
+        match streams.filter_map(|stream| stream.routes.first_unadopted_id).min() {
+            Some(first_unadopted) => first_unadopted.0.checked_sub(1).map(RouteId),
             None => self.newest_route_id,
         }
     }
@@ -425,14 +421,6 @@ impl Publisher {
         }
     }
 
-    /// Records that an earlier incarnation sent `timestamp` on `track`.
-    pub fn record_track_timestamp(&mut self, track: TrackId, timestamp: SessionTimestamp) {
-        let hold_limit = SessionTimestamp(self.joined_at.0.saturating_add(MAX_TIMESTAMP_LEAD_US));
-        if let Some(track) = self.tracks.get_mut(&track) {
-            track.held_through = track.held_through.max(Some(timestamp.min(hold_limit)));
-        }
-    }
-
     pub fn has_track(&self, track: TrackId) -> bool {
         self.tracks.contains_key(&track)
     }
@@ -454,16 +442,20 @@ impl Publisher {
     ) -> Option<HostEvent> {
         self.record_pending_keyframe(stream);
         let (track, index) = (self.tracks.get_mut(&stream.track)?, usize::from(stream.rendition));
-        if track.streams.get_mut(index)?.request_stage_keyframe() {
+        let has_viewer = index < track.streams.len() && track.has_viewer(index);
+        if track.streams.get_mut(index)?.request_stage_keyframe(has_viewer) {
             return None;
         }
         track.request_encoder_keyframe(now, index)
     }
 
-    /// Returns false unless the media stage encodes the full quality of `track`, named without the
-    /// host prefix.
+    /// Takes a local reader's request for `track`, named without the host prefix. Returns false if
+    /// the track's encoder must be asked too.
     pub fn request_stage_keyframe(&mut self, track: &str) -> bool {
-        self.find_track(track).is_some_and(|track| track.streams[0].request_stage_keyframe())
+        let host = self.host;
+        self.find_track(track).is_some_and(|track| {
+            track.streams[0].request_stage_keyframe(track.viewers.contains(&host))
+        })
     }
 
     pub fn find_tracks_over_bitrate(&self, now: MonotonicTime) -> Vec<TrackId> {

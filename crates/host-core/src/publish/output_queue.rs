@@ -1,4 +1,4 @@
-//! Keeps one stream's frames in order while some of them wait for the media stage.
+//! Keeps one stream's frames in order while some of them wait for the media stage or their timestamp.
 //!
 //! Sequence numbers follow the source's decode order, but the stage encodes in presentation order.
 //! So the queue sorts its pictures by timestamp, and gives each the least unused sequence number.
@@ -7,9 +7,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use trackmesh_protocol::edit::EditSet;
+use trackmesh_protocol::limits::MAX_SENT_FRAME_LEAD;
 use trackmesh_protocol::stage::StagePicture;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use super::capture_time::InputDelay;
 use crate::links::FRAME_LIFETIME;
 
 /// Beyond this many frames, the first one stops waiting.
@@ -28,12 +30,16 @@ pub(super) struct AdmittedFrame {
     pub timestamp: SessionTimestamp,
     /// With B-frames, this can be ahead of the time of submission.
     pub captured_at: MonotonicTime,
+    pub input_delay: InputDelay,
     pub submitted_at: MonotonicTime,
+    /// When the session clock reaches `timestamp`, or else `submitted_at`.
+    pub due_at: MonotonicTime,
     pub edit_version: u64,
     pub edits: EditSet,
     /// Whether only local readers may get it.
     pub is_held: bool,
     pub is_encoder_keyframe: bool,
+    pub is_silent: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +72,8 @@ pub(super) struct OutputQueue {
     reordered_at: Option<SessionTimestamp>,
     /// The latest `SourcePosition::boundary`.
     boundary: SessionTimestamp,
+    /// Set while the first frame waits only for its timestamp.
+    pub release_at: Option<MonotonicTime>,
 }
 
 impl OutputQueue {
@@ -143,6 +151,7 @@ impl OutputQueue {
 
     /// Returns the next frame and its sequence number, unless it must wait.
     pub fn pop_frame(&mut self, now: MonotonicTime) -> Option<(u64, QueuedFrame)> {
+        self.release_at = None;
         let (first, deadline) = self.frames.front()?;
         let must_wait = match first.content {
             Content::Awaited => true,
@@ -154,6 +163,19 @@ impl OutputQueue {
         };
         if must_wait && now < *deadline && self.frames.len() <= MAX_QUEUE_LENGTH {
             return None;
+        }
+        if first.frame.due_at > now && first.content != Content::Lost {
+            // B-frames need the later picture that precedes them in decode order.
+            let first_due_at = self.frames.iter().map(|(queued, _)| queued.frame.due_at).min()?;
+            let release_at = first_due_at.max(first.frame.due_at - MAX_SENT_FRAME_LEAD);
+            let blocks_others =
+                release_at >= first_due_at + FRAME_LIFETIME || self.frames.len() > MAX_QUEUE_LENGTH;
+            if release_at > now && !blocks_others {
+                self.release_at = Some(release_at);
+                return None;
+            } else if release_at > now {
+                self.frames.front_mut()?.0.content = Content::Lost;
+            }
         }
         Some((self.sequences.pop_front()?, self.frames.pop_front()?.0))
     }

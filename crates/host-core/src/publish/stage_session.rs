@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-/// The most jobs of one stream that await a result.
-pub const MAX_STAGE_JOBS: usize = 128;
+/// The most jobs of one stream that await a result. It holds the backlog of a paused host.
+pub const MAX_STAGE_JOBS: usize = 512;
 /// Further behind than this, the stage only decodes, because its pictures would be too late.
 const MAX_ENCODING_BACKLOG: Duration = Duration::from_millis(200);
 /// A job that has no result after this long counts as lost.
@@ -48,12 +48,15 @@ pub(super) struct StageSession {
     /// Whether it has started at the latest recovery point instead. Its pictures are then incomplete,
     /// and show differences from earlier ones, which an edit may hide.
     is_recovering: bool,
-    /// The first error since the latest success.
+    /// The first error since the latest IDR picture.
     failure: Option<String>,
-    /// Whether the latest IDR picture failed, so that waiting for the next one may not help.
-    is_broken: bool,
-    /// The IDR pictures that have failed in a row.
-    failed_start_count: u32,
+    /// The error of the latest IDR picture, or of two groups of pictures in a row. Waiting for the
+    /// next IDR picture may then not help.
+    persistent_failure: Option<String>,
+    /// The consecutive groups of pictures in which a job has failed.
+    failed_group_count: u32,
+    /// Whether the latest IDR picture has failed.
+    has_failed_start: bool,
     /// The timestamp of the latest flush, until the next job.
     flushed_through: Option<SessionTimestamp>,
     started_at: Option<MonotonicTime>,
@@ -62,6 +65,8 @@ pub(super) struct StageSession {
     /// The time of the latest overload, or of the latest increase of the size.
     size_reviewed_at: Option<MonotonicTime>,
     size_halving_count: u32,
+    /// When a frame was last refused. Late frames come in a burst, which shows no lack of CPU time.
+    pub refused_frame_at: Option<MonotonicTime>,
 }
 
 impl StageSession {
@@ -79,17 +84,15 @@ impl StageSession {
         now: MonotonicTime,
         timestamp: SessionTimestamp,
         is_idr: bool,
-        has_readers: bool,
     ) -> bool {
         self.jobs.retain(|job| now - job.submitted_at < JOB_TIMEOUT);
         self.review_load(now);
-        let may_restart = !self.is_broken
+        let may_restart = self.persistent_failure.is_none()
             || self.started_at.is_none_or(|started_at| now - started_at >= RESTART_INTERVAL);
         if is_idr && may_restart && !self.is_decoding {
             (self.is_decoding, self.started_at) = (true, Some(now));
         }
-        // A broken stage keeps trying, because its renditions get no subscribers until it works.
-        self.is_decoding &= (has_readers || self.is_broken) && self.jobs.len() < MAX_STAGE_JOBS;
+        self.is_decoding &= self.jobs.len() < MAX_STAGE_JOBS;
         if self.is_decoding {
             self.flushed_through = None;
             self.jobs.push_back(PendingJob { timestamp, is_idr, submitted_at: now });
@@ -125,7 +128,9 @@ impl StageSession {
             {
                 self.unavailable_until = Some(now + OVERLOAD_INTERVAL);
             }
-            let is_repeated = is_recent && previous_start.is_none();
+            let is_catching_up =
+                self.refused_frame_at.is_some_and(|time| now - time < MAX_OVERLOAD_TIME);
+            let is_repeated = is_recent && previous_start.is_none() && !is_catching_up;
             self.size_halving_count +=
                 u32::from(is_repeated && self.get_size_divisor() < MAX_SIZE_DIVISOR);
             self.size_reviewed_at = Some(now);
@@ -137,13 +142,20 @@ impl StageSession {
 
     /// Returns whether a failed stage should get a keyframe, which some encoders send only on request.
     pub fn is_restart_due(&self, now: MonotonicTime) -> bool {
-        let interval = RESTART_INTERVAL * (1 << self.failed_start_count.min(MAX_RESTART_DOUBLINGS));
-        self.is_broken && self.started_at.is_some_and(|started_at| now - started_at >= interval)
+        let interval = RESTART_INTERVAL * (1 << self.failed_group_count.min(MAX_RESTART_DOUBLINGS));
+        self.persistent_failure.is_some()
+            && self.started_at.is_some_and(|started_at| now - started_at >= interval)
     }
 
-    /// Returns whether the planner may rely on the stage's renditions.
-    pub fn is_available(&self, now: MonotonicTime) -> bool {
-        !self.is_broken && self.unavailable_until < Some(now)
+    /// Returns why the planner may not rely on the stage's renditions.
+    pub fn find_outage(&self, now: MonotonicTime) -> Option<StageError> {
+        let overload = (self.unavailable_until >= Some(now)).then_some(StageError::Overloaded);
+        self.persistent_failure.clone().map(StageError::Failed).or(overload)
+    }
+
+    /// Returns the failure that has stopped the stage until the encoder's next IDR picture.
+    pub fn find_interruption(&self) -> Option<StageError> {
+        self.failure.clone().filter(|_| !self.is_decoding).map(StageError::Failed)
     }
 
     pub fn get_size_divisor(&self) -> u32 {
@@ -165,13 +177,23 @@ impl StageSession {
         let Some(index) = self.jobs.iter().position(|job| job.timestamp == timestamp) else {
             return false;
         };
-        if self.jobs.drain(..=index).next_back().is_some_and(|job| job.is_idr) {
-            (self.is_broken, self.failure) = (error.is_some(), None);
-            self.failed_start_count =
-                if self.is_broken { self.failed_start_count.saturating_add(1) } else { 0 };
+        let is_idr = self.jobs.drain(..=index).next_back().is_some_and(|job| job.is_idr);
+        if is_idr && self.failure.take().is_none() {
+            self.failed_group_count = 0;
+        }
+        // A stream of which only the IDR pictures can be decoded must not regain its renditions.
+        if is_idr && (self.has_failed_start || self.failed_group_count == 0) {
+            (self.persistent_failure, self.has_failed_start) = (None, false);
         }
         if let Some(error) = error {
-            self.failure.get_or_insert_with(|| error.clone());
+            if self.failure.is_none() {
+                self.failure = Some(error.clone());
+                self.failed_group_count = self.failed_group_count.saturating_add(1);
+                self.has_failed_start = is_idr;
+                if is_idr || self.failed_group_count > 1 {
+                    self.persistent_failure = Some(error.clone());
+                }
+            }
             self.is_decoding &= self.jobs.iter().any(|job| job.is_idr);
         }
         true

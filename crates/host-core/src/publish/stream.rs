@@ -1,20 +1,24 @@
 //! One rendition of a published track: cuts its frames into segments and fragments.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_protocol::ids::{Incarnation, RouteId};
+use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::limits::MAX_FRAME_BYTES;
 use trackmesh_protocol::route::{Route, compute_transfer_bytes, estimate_signaling_bps};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
 use super::PublishError;
 use super::bitrate_meter::BitrateMeter;
+use super::capture_time::InputDelay;
 use super::frame_chain::FrameChain;
 use super::opus_gate::OpusGate;
 use super::output_queue::OutputQueue;
+use super::payload_format::StreamFormat;
+use super::rendition_switch::RouteState;
+use super::segment_key::SegmentKey;
+use super::silence_gate::SilenceGate;
 use super::source_gate::SourceGate;
 use super::stage_output::StageOutputState;
 use super::stage_session::StageSession;
@@ -24,6 +28,7 @@ use crate::message::{
     FragmentHeader, FrameHeader, FrameType, PeerMessage, encode_fragments, encode_segment,
 };
 use crate::relay::Relay;
+use crate::relay::second_path::measure_publisher_delays;
 use crate::segment::Segment;
 
 /// After this long without a frame, the next one starts a segment, which peers may have forgotten.
@@ -44,44 +49,33 @@ pub(super) struct OutgoingFrame<'a> {
     pub previous_sequence: Option<u64>,
     pub timestamp: SessionTimestamp,
     pub captured_at: MonotonicTime,
+    pub input_delay: InputDelay,
     pub frame_type: FrameType,
     pub excess: bool,
     pub edit_version: u64,
     pub payload: &'a [u8],
 }
 
-/// A route that drops subscribers who are still waiting for a keyframe of their new rendition.
-pub(super) struct DeferredRoute {
-    pub route: Arc<Route>,
-    /// The oldest route that this deferral has kept from being adopted.
-    pub first_route_id: RouteId,
-    pub awaited_renditions: BTreeSet<u8>,
-    /// Those whose keyframe followed this stream's frame of the same number, so is a duplicate.
-    pub late_renditions: BTreeSet<u8>,
-    pub expires_at: MonotonicTime,
-}
-
 #[derive(Default)]
 pub(super) struct PublishedStream {
-    pub route: Option<Arc<Route>>,
-    pub deferred: Option<DeferredRoute>,
+    pub routes: RouteState,
     pub meter: BitrateMeter,
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
     /// Whether a subscriber waits for a keyframe for which no encoder was asked.
     pub is_keyframe_pending: bool,
-    /// New subscribers have another rendition's frames up to this one, and need a later keyframe.
-    pub handover_sequence: Option<u64>,
-    /// The timestamp of that frame. Encoders with other timestamps share no sequence numbers.
-    pub handover_timestamp: Option<SessionTimestamp>,
+    /// Whether a viewer waits for a keyframe, so that the stage must replace the encoder's frames.
+    pub needs_stage_keyframe: bool,
     pub chain: FrameChain,
     /// The latest sequence number and frame of the stream's own encoder.
     pub last_sequence: Option<u64>,
     pub last_input_at: Option<MonotonicTime>,
     /// Whether a frame of that encoder was dropped since the latest one that reached the track.
     pub has_input_loss: bool,
+    pub format: StreamFormat,
     pub gate: SourceGate,
     pub opus_gate: OpusGate,
+    pub silence_gate: SilenceGate,
     /// Decodes the frames of the stream's own encoder.
     pub stage: StageSession,
     pub stage_output: StageOutputState,
@@ -91,6 +85,8 @@ pub(super) struct PublishedStream {
     pub newest_sent_timestamp: Option<SessionTimestamp>,
     /// The newest segment, and the time of its latest frame or else of its start.
     segment: Option<(Segment, MonotonicTime)>,
+    /// The key of `segment`, unless that is idle.
+    segment_key: Option<SegmentKey>,
     next_segment: u32,
     next_frame: u64,
     last_keyframe_request_at: Option<MonotonicTime>,
@@ -103,9 +99,11 @@ impl PublishedStream {
         &self,
         links: &Links,
         payload_bytes: usize,
-        uplink_bps: u64,
     ) -> Result<Duration, PublishError> {
-        let nodes = self.route.iter().flat_map(|route| route.get_planned_nodes());
+        if payload_bytes > MAX_FRAME_BYTES {
+            return Err(PublishError::FrameTooLarge { payload_bytes });
+        }
+        let nodes = self.routes.current.iter().flat_map(|route| route.get_planned_nodes());
         let children = nodes.filter(|node| node.parent == Some(0));
         let copy_count = children.clone().count();
         if copy_count == 0 {
@@ -113,6 +111,7 @@ impl PublishedStream {
         }
         let statuses = children.filter_map(|node| links.endpoint.get_link_status(node.host));
         let path_delay = statuses.map(|status| status.min_round_trip / 2).min().unwrap_or_default();
+        let uplink_bps = links.endpoint.get_peak_uplink_bps();
         let payload_bps = (uplink_bps - estimate_signaling_bps(uplink_bps)) / 100 * PAYLOAD_PERCENT;
         let send_time = FRAME_LIFETIME.saturating_sub(path_delay.min(MAX_COUNTED_PATH_DELAY));
         let limit_bytes = compute_transfer_bytes(payload_bps, send_time) / copy_count;
@@ -130,7 +129,7 @@ impl PublishedStream {
     /// Passes `frame` to the relay, if the stream has a route.
     pub fn send_frame(&mut self, links: &mut Links, relay: &mut Relay, frame: &OutgoingFrame) {
         let now = links.now;
-        let Some(route) = &self.route else { return };
+        let Some(route) = &self.routes.current else { return };
         links.events.push_trace(|| TraceEvent::Published {
             stream: route.stream,
             track: route.track_name.clone(),
@@ -141,12 +140,22 @@ impl PublishedStream {
             keyframe: frame.frame_type != FrameType::Dependent,
             route: route.id,
         });
+        let InputDelay { margin_ms: input_delay_ms, total } = frame.input_delay;
+        let monitor_hosts =
+            relay.delivery.buses.list_monitor_hosts(route, frame.captured_at - total);
         self.segment.take_if(|(segment, last_frame_at)| {
             segment.route.id != route.id
-                || segment.is_idle
+                || !self
+                    .segment_key
+                    .as_mut()
+                    .is_some_and(|key| key.review_readers(&relay.delivery, route))
+                || segment.monitor_hosts != monitor_hosts
+                || segment.input_delay_ms != input_delay_ms
                 || now - *last_frame_at > SEGMENT_IDLE_TIME
         });
         let (segment, last_frame_at) = self.segment.get_or_insert_with(|| {
+            let (key, keys) = SegmentKey::new(&mut relay.delivery, route, self.next_segment);
+            self.segment_key = Some(key);
             let segment = Segment {
                 route: route.clone(),
                 incarnation: frame.incarnation,
@@ -155,6 +164,11 @@ impl PublishedStream {
                 base_timestamp: frame.timestamp,
                 edit_version: frame.edit_version,
                 is_idle: false,
+                is_handover: std::mem::take(&mut self.routes.starts_handover),
+                monitor_hosts,
+                keys: Some(keys),
+                input_delay_ms,
+                publisher_delays_ms: measure_publisher_delays(links, route),
             };
             self.next_segment += 1;
             send_segment(links, relay, frame.captured_at, &segment);
@@ -183,10 +197,20 @@ impl PublishedStream {
             frame_type: frame.frame_type,
             edit_version: frame.edit_version,
         };
+        let key = self.segment_key.as_ref().expect("a segment with frames has a key");
+        let metadata = frame_header.encode_metadata();
+        let ciphertext = key.encryptor.encrypt_payload(header.frame, &metadata, frame.payload);
         self.next_frame += 1;
-        for (header, body) in encode_fragments(header, &frame_header, frame.payload) {
+        for (header, body) in encode_fragments(header, &frame_header, &ciphertext) {
             send_message(links, relay, frame.captured_at, PeerMessage::Fragment(header), body);
         }
+    }
+
+    /// Returns whether the hosts of the latest segment are unaware that the route now has none of them.
+    pub fn has_unannounced_end(&self) -> bool {
+        let has_receivers = |route: &Route| route.nodes.len() > 1;
+        self.routes.current.as_ref().is_some_and(|route| !has_receivers(route))
+            && self.segment.as_ref().is_some_and(|(segment, _)| has_receivers(&segment.route))
     }
 
     /// While no frames flow, sends each new route and edit version, and repeats them so that a host
@@ -199,11 +223,14 @@ impl PublishedStream {
         edit_version: u64,
     ) {
         let now = links.now;
-        let Some(route) = &self.route else { return };
-        let is_due = self.segment.as_ref().is_none_or(|(segment, used_at)| {
-            let is_current = segment.route.id == route.id && segment.edit_version == edit_version;
-            now - *used_at >= if is_current { SEGMENT_IDLE_TIME } else { ENCODER_IDLE_TIME }
-        });
+        let Some(route) = &self.routes.current else { return };
+        let is_ended = self.has_unannounced_end();
+        let is_due = is_ended
+            || self.segment.as_ref().is_none_or(|(segment, used_at)| {
+                let is_current =
+                    segment.route.id == route.id && segment.edit_version == edit_version;
+                now - *used_at >= if is_current { SEGMENT_IDLE_TIME } else { ENCODER_IDLE_TIME }
+            });
         if !is_due {
             return;
         }
@@ -215,16 +242,28 @@ impl PublishedStream {
             base_timestamp: SessionTimestamp::default(),
             edit_version,
             is_idle: true,
+            is_handover: false,
+            monitor_hosts: Vec::new(),
+            keys: None,
+            input_delay_ms: 0,
+            publisher_delays_ms: measure_publisher_delays(links, route),
         };
         self.next_segment += 1;
         send_segment(links, relay, now, &segment);
-        self.segment = Some((segment, now));
+        (self.segment, self.segment_key) = (Some((segment, now)), None);
         relay.forward_edit_pages(links, links.local_host, route.stream.track, incarnation);
     }
 
-    /// Returns false unless the media stage encodes the stream.
-    pub fn request_stage_keyframe(&mut self) -> bool {
+    /// `has_viewer` makes the stage provide it, if the encoder's next frame is none.
+    pub fn request_keyframe(&mut self, has_viewer: bool) {
+        (self.needs_keyframe, self.is_keyframe_pending) = (true, true);
+        self.needs_stage_keyframe |= has_viewer;
+    }
+
+    /// Returns false if the stream's encoder must be asked too.
+    pub fn request_stage_keyframe(&mut self, has_viewer: bool) -> bool {
         self.stage_output.needs_keyframe |= self.stage_output.is_active;
+        self.needs_stage_keyframe |= has_viewer;
         self.stage_output.is_active
     }
 
@@ -237,20 +276,20 @@ impl PublishedStream {
     pub fn reset_input(&mut self) {
         self.stop_stage_output();
         (self.gate, self.opus_gate, self.chain, self.last_input_at) = Default::default();
-        self.has_input_loss = true;
+        (self.format, self.has_input_loss) = (StreamFormat::Unknown, true);
         // The next encoder's frames get the numbers of the same pictures, also of sent ones.
         self.last_sequence = None;
     }
 
-    /// Asks for another keyframe, also just after a request, once it would follow the handover.
-    pub fn complete_handover(&mut self) {
-        let last_sent_sequence = self.last_sent_sequence;
-        if self.handover_timestamp <= self.newest_sent_timestamp
-            && self.handover_sequence.take_if(|it| Some(*it) <= last_sent_sequence).is_some()
-        {
-            (self.needs_keyframe, self.is_keyframe_pending) = (true, true);
-            self.last_keyframe_request_at = None;
-        }
+    /// Asks for another keyframe, also just after one.
+    pub fn repeat_keyframe_request(&mut self) {
+        self.request_keyframe(true);
+        (self.last_keyframe_request_at, self.stage_output.last_keyframe_at) = (None, None);
+    }
+
+    /// Returns the sequence number of the latest sent frame, and `newest_sent_timestamp`.
+    pub fn get_sent_position(&self) -> (Option<u64>, Option<SessionTimestamp>) {
+        (self.last_sent_sequence, self.newest_sent_timestamp)
     }
 
     /// Returns whether a keyframe request may be passed to the encoder now.
@@ -272,7 +311,7 @@ fn send_segment(
     started_at: MonotonicTime,
     segment: &Segment,
 ) {
-    let body = encode_segment(segment);
+    let body = encode_segment(segment, &mut relay.delivery.keyring);
     send_message(links, relay, started_at, PeerMessage::Segment(segment.clone()), body);
 }
 

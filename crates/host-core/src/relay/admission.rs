@@ -10,6 +10,7 @@ use trackmesh_protocol::route::RouteNode;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::Streams;
+use super::budget::UplinkBudget;
 use super::offload::Offloader;
 use super::position::{Output, RoutePosition};
 use super::upstream::Upstream;
@@ -21,9 +22,6 @@ use crate::message::{RepairCause, Signal};
 const BUDGET_PERCENT: u64 = 97;
 /// The share just after the estimate has decreased, which lets the queue drain.
 const CONGESTED_BUDGET_PERCENT: u64 = 75;
-/// A lease that fills a slow uplink delays its planned copies, whose receivers then request leases.
-/// A starved holder is exempt, so that it fits where the copy of its failed parent did.
-const UNPLANNED_LEASE_HEADROOM_BPS: u64 = 100_000;
 
 /// A bypassed child then gets its copy back. It may be a working subscriber, and otherwise could not
 /// show that it has recovered.
@@ -35,7 +33,7 @@ const STALL_PEAK_FACTOR: f64 = 2.0;
 
 /// What happens to a copy that does not fit.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Restriction {
+pub(super) enum Restriction {
     /// The copy fits only into the reserve for stalls. It is declined, and sent after all others.
     Deferred,
     Shed,
@@ -44,6 +42,8 @@ enum Restriction {
     /// The receiver has released the copy, so it is not declined.
     Suspended,
 }
+
+type Restrictions = BTreeMap<(StreamId, HostId), Restriction>;
 
 /// Orders copies before their track kind does.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -64,6 +64,8 @@ enum Tier {
 enum Precedence {
     /// The publisher's first copy, without which the track reaches nobody.
     FirstCopy,
+    /// A host's own tracks precede its relay work.
+    ChildOfPublisher,
     ChildWithoutBackup,
     Child,
     /// A planned backup whose host cannot reach the failed parent either.
@@ -97,6 +99,21 @@ struct Candidate {
     bitrate_bps: u64,
     is_starved: bool,
     is_dormant: bool,
+    is_adaptive: bool,
+}
+
+impl Candidate {
+    /// Returns whether a lower bitrate of this host's streams is preferable to shedding the copy,
+    /// because its receiver's picture would freeze.
+    fn justifies_lower_bitrate(&self) -> bool {
+        let is_child =
+            self.tier == Tier::Planned && self.precedence <= Precedence::ChildOfPublisher;
+        let is_orphan = match self.precedence {
+            Precedence::PlannedBackup { cause, .. } => cause.0 >= RepairCause::Declined,
+            precedence => precedence == Precedence::CorroboratedFailure,
+        };
+        self.is_adaptive && (is_child || is_orphan || self.is_starved)
+    }
 }
 
 /// Decides which outputs send, and declines the others. Returns the hosts that need fast heartbeats.
@@ -105,19 +122,18 @@ struct Candidate {
 pub(super) fn admit_outputs(
     links: &mut Links,
     streams: &mut Streams,
-    offloader: &mut Offloader,
+    restrictions: &Restrictions,
     leaving: bool,
 ) -> BTreeSet<HostId> {
-    let restrictions = find_copies_over_budget(links, streams, offloader);
     let (mut monitoring_hosts, mut audio_rate_bps) = (BTreeSet::new(), 0);
     for stream in streams.values_mut() {
         let current_route = stream.get_current_route_id();
-        let is_active = stream.is_active(links.now);
+        let (is_active, is_paused) = (stream.is_active(links.now), stream.is_paused(links));
         for (&route, position) in stream.positions.iter_mut() {
             let is_relayed = position.upstream.is_some();
             let lacks_supplier = position.upstream.as_ref().is_some_and(Upstream::lacks_supplier);
             let needs_handover = position.needs_handover(links);
-            let leaving = leaving || needs_handover;
+            let leaving = leaving || needs_handover || is_paused;
             let revoked_hosts = position.list_revoked_hosts(links.now);
             position.outputs.retain_mut(|output| {
                 let restriction = restrictions.get(&(stream.id, output.host)).copied();
@@ -151,6 +167,7 @@ pub(super) fn admit_outputs(
                 output.declined = declined;
                 output.sending = !is_shed
                     && restriction != Some(Restriction::Suspended)
+                    && !stream.paused_hosts.contains_host(links.now, output.host)
                     && !links.is_absent(output.host);
                 output.one_way_delay = links.get_round_trip(output.host) / 2;
                 if output.sending && is_active {
@@ -177,21 +194,25 @@ pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, ro
 }
 
 /// Only each stream's newest route counts, because the others carry no new frames.
-fn find_copies_over_budget(
+pub(super) fn find_copies_over_budget(
     links: &Links,
     streams: &Streams,
     offloader: &mut Offloader,
-) -> BTreeMap<(StreamId, HostId), Restriction> {
+) -> (Restrictions, UplinkBudget) {
     let estimate_bps = links.endpoint.uplink_estimate_bps();
     let has_decreased = estimate_bps < links.endpoint.confirmed_uplink_estimate_bps();
     let mut candidates = Vec::new();
     for stream in streams.values().filter(|stream| stream.is_active(links.now)) {
         let Some(position) = stream.get_current_position() else { continue };
-        let may_bypass =
-            !(MAX_BYPASS_DURATION..BYPASS_PERIOD).contains(&(links.now - stream.bypass_started_at));
+        let is_adaptive = stream.is_adaptive(links.now);
+        let may_bypass = !is_adaptive
+            && !(MAX_BYPASS_DURATION..BYPASS_PERIOD)
+                .contains(&(links.now - stream.bypass_started_at));
         let revoked_hosts = position.list_revoked_hosts(links.now);
         let outputs = (position.outputs.iter()).filter(|output| {
-            !links.is_absent(output.host) && !revoked_hosts.contains(&output.host)
+            !links.is_absent(output.host)
+                && !revoked_hosts.contains(&output.host)
+                && !stream.paused_hosts.contains_host(links.now, output.host)
         });
         candidates.extend(outputs.enumerate().map(|(output_index, output)| {
             // Just after a decrease, this uplink's own queue is why an orphan lags.
@@ -221,47 +242,43 @@ fn find_copies_over_budget(
                 bitrate_bps: position.route.wire_bitrate_bps(),
                 is_starved: output.is_starved(),
                 is_dormant,
+                is_adaptive,
             }
         }));
     }
     candidates.sort_unstable();
 
     let percent = if has_decreased { CONGESTED_BUDGET_PERCENT } else { BUDGET_PERCENT };
-    let mut remaining_bps = estimate_bps / 100 * percent;
+    let mut budget = UplinkBudget::new(estimate_bps / 100 * percent);
     let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
-    let reserve_bps = (remaining_bps as f64 * stall_share) as u64;
+    let reserve_bps = (budget.remaining_bps as f64 * stall_share) as u64;
     let mut restrictions = BTreeMap::new();
     for candidate in candidates {
-        let needs_headroom = candidate.kind == TrackKind::Video
-            && candidate.tier != Tier::Trial
-            && matches!(
-                candidate.precedence,
-                Precedence::OtherLease { is_starved: Reverse(false), .. }
-            );
-        let headroom_bps = if needs_headroom { UNPLANNED_LEASE_HEADROOM_BPS } else { 0 };
         let is_refused = match candidate.tier {
             // The trial would take the capacity that this host has freed for a starved one.
             Tier::Trial => candidate.kind == TrackKind::Video && offloader.has_shortfall(),
             Tier::Released => candidate.is_dormant,
             _ => false,
         };
-        let restriction =
-            if !is_refused && candidate.bitrate_bps <= remaining_bps.saturating_sub(headroom_bps) {
-                remaining_bps -= candidate.bitrate_bps;
-                select_reserve_restriction(&candidate).filter(|_| remaining_bps < reserve_bps)
-            } else if candidate.tier == Tier::Released {
-                Some(Restriction::Suspended)
-            } else if candidate.precedence == Precedence::BypassedChild {
-                Some(Restriction::Bypassed)
-            } else {
-                if candidate.is_starved && !has_decreased {
-                    offloader.record_shortfall(links.now, candidate.bitrate_bps - remaining_bps);
-                }
-                Some(Restriction::Shed)
-            };
+        let fits = candidate.bitrate_bps <= budget.remaining_bps
+            || (candidate.justifies_lower_bitrate()
+                && budget.fits_reduced_copy(candidate.bitrate_bps));
+        let restriction = if fits && !is_refused {
+            budget.add_copy(candidate.bitrate_bps, candidate.is_adaptive);
+            select_reserve_restriction(&candidate).filter(|_| budget.remaining_bps < reserve_bps)
+        } else if candidate.tier == Tier::Released {
+            Some(Restriction::Suspended)
+        } else if candidate.precedence == Precedence::BypassedChild {
+            Some(Restriction::Bypassed)
+        } else {
+            if candidate.is_starved && !has_decreased {
+                offloader.record_shortfall(links.now, candidate.bitrate_bps - budget.remaining_bps);
+            }
+            Some(Restriction::Shed)
+        };
         restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
     }
-    restrictions
+    (restrictions, budget)
 }
 
 /// The reserve restricts only video whose receiver has another supplier.
@@ -269,6 +286,7 @@ fn select_reserve_restriction(candidate: &Candidate) -> Option<Restriction> {
     match candidate.precedence {
         _ if candidate.kind == TrackKind::Audio => None,
         Precedence::FirstCopy
+        | Precedence::ChildOfPublisher
         | Precedence::ChildWithoutBackup
         | Precedence::BypassedChild
         | Precedence::CorroboratedFailure => None,
@@ -301,6 +319,7 @@ fn rank_output(
     let node = position.find_node(output.host).expect("every output is a member of its route");
     match output.lease {
         None if position.upstream.is_none() && output_index == 0 => Precedence::FirstCopy,
+        None if position.upstream.is_none() => Precedence::ChildOfPublisher,
         None if node.backup.is_none() => Precedence::ChildWithoutBackup,
         None => Precedence::Child,
         Some(_) if output.is_unrequested() => Precedence::UnrequestedLease,

@@ -1,4 +1,4 @@
-//! Prevents and detects a standing queue on the uplink.
+//! Keeps repairs from building a standing queue on the uplink.
 //!
 //! Leases can fill a slow uplink, which then never drains their backfill. Because the oldest frame
 //! is sent first, every later frame would leave too late for its receiver to relay it.
@@ -10,10 +10,6 @@ use trackmesh_protocol::time::MonotonicTime;
 
 use crate::links::Links;
 
-/// A shorter queue leaves a frame enough time for the remaining hops.
-const MIN_STANDING_DELAY: Duration = Duration::from_millis(210);
-/// An uplink with spare capacity drains a keyframe or a backfill sooner.
-const MIN_STANDING_DURATION: Duration = Duration::from_millis(300);
 /// A publisher with a longer queue is itself the likely cause of a descendant's lag.
 const MIN_LONG_DELAY: Duration = Duration::from_millis(100);
 /// A frame that waited in a long queue causes repair requests for this long.
@@ -32,23 +28,18 @@ pub(super) fn compute_backfill_limit_bytes(links: &Links, route: &Route) -> usiz
 
 #[derive(Default)]
 pub(super) struct BacklogMonitor {
-    standing_since: Option<MonotonicTime>,
     long_queue_at: Option<MonotonicTime>,
 }
 
 impl BacklogMonitor {
-    /// Returns whether `detect_standing_queue` has recently seen a delay of `MIN_LONG_DELAY`.
+    /// Returns whether `record_queue_delay` has recently seen a delay of `MIN_LONG_DELAY`.
     pub fn had_long_queue(&self, now: MonotonicTime) -> bool {
         self.long_queue_at.is_some_and(|time| now - time < LONG_QUEUE_EFFECT_TIME)
     }
 
-    /// Returns true once for each `MIN_STANDING_DURATION` throughout which `queue_delay` was high.
-    pub fn detect_standing_queue(&mut self, now: MonotonicTime, queue_delay: Duration) -> bool {
+    pub fn record_queue_delay(&mut self, now: MonotonicTime, queue_delay: Duration) {
         if queue_delay >= MIN_LONG_DELAY {
             self.long_queue_at = Some(now);
         }
-        self.standing_since =
-            (queue_delay >= MIN_STANDING_DELAY).then(|| self.standing_since.unwrap_or(now));
-        self.standing_since.take_if(|since| now - *since >= MIN_STANDING_DURATION).is_some()
     }
 }

@@ -21,7 +21,7 @@ impl Relay {
         {
             return;
         }
-        self.delivery.edit_logs.handle_page(links, peer, page);
+        self.delivery.handle_edit_page(links, peer, page);
         self.forward_edit_pages(links, peer, track, incarnation);
         for (_, stream) in self.streams.range_mut(get_stream_range(track)) {
             stream.release_frames(links, &mut self.delivery);

@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::{HostId, Incarnation, TrackId};
-use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::time::MonotonicTime;
 
 use crate::delivery::Delivery;
@@ -25,6 +24,8 @@ pub(crate) struct FormerChild {
     incarnation: Incarnation,
     dropped_at: MonotonicTime,
     has_descendants: bool,
+    /// Whether the host only forwarded the stream.
+    is_relay: bool,
     /// The version of the log at `dropped_at`.
     first_version: u64,
     sent_version: u64,
@@ -38,12 +39,14 @@ impl Delivery {
         (track, incarnation): (TrackId, Incarnation),
         host: HostId,
         has_descendants: bool,
+        is_relay: bool,
     ) {
         let version = self.edit_logs.get_version(track, incarnation);
         let child = FormerChild {
             incarnation,
             dropped_at: now,
             has_descendants,
+            is_relay,
             first_version: version,
             sent_version: version,
             repeated_at: now,
@@ -72,7 +75,7 @@ impl Delivery {
                 track.publisher != links.local_host
             } else {
                 child.has_descendants && now - child.dropped_at < UNSUBSCRIBED_FORWARDING_TIME
-                    || self.manifest.hosts.get(&host).is_some_and(|it| it.role == HostRole::Relay)
+                    || child.is_relay
             };
             if is_due && links.is_reachable(host) {
                 self.edit_logs.handle_request(links, host, id, child.incarnation, base_version);

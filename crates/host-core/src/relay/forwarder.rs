@@ -9,6 +9,7 @@ use trackmesh_protocol::manifest::TrackKind;
 use super::frame_window::CachedFrame;
 use super::position::{Output, RoutePosition};
 use super::repetition::RepetitionQueue;
+use super::second_path::SecondPaths;
 use crate::links::{Links, Urgency};
 use crate::message::RepairCause;
 
@@ -25,6 +26,7 @@ const MAX_USUAL_AGE_INCREASE: Duration = Duration::from_millis(3);
 #[derive(Default)]
 pub(super) struct Forwarder {
     pub repetitions: RepetitionQueue,
+    pub second_paths: SecondPaths,
     /// The age at which frames that met no queue are complete at this host.
     usual_age: Duration,
 }
@@ -88,7 +90,8 @@ impl Forwarder {
                 Urgency::Lead(lead)
             };
             links.send_fragment(output.host, kind, captured_at, urgency, body);
-            self.repetitions.record_message(links.now, output, kind, captured_at, body);
+            self.repetitions.record_message(links, output, kind, captured_at, body);
         }
+        self.second_paths.forward_fragment(links, position, source, frame, body);
     }
 }

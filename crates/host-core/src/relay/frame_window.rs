@@ -6,12 +6,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
+use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
 use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_transport::InboundMessage;
 
 use crate::links::FRAME_LIFETIME;
 use crate::message::{
-    FragmentHeader, Holding, PARITY_GROUP_COUNT, decode_frame_header, reconstruct_fragment,
+    FragmentHeader, FrameDecryptor, FrameHeader, Holding, PARITY_GROUP_COUNT, assemble_frame,
+    decode_frame_header, reconstruct_fragment,
 };
 
 /// A full window refuses fragments until frames expire.
@@ -42,11 +45,39 @@ pub(crate) struct CachedFrame {
     has_last: bool,
     /// The indexes of the fragments that have arrived only as repairs, so their originals may follow.
     pub repaired_indexes: BTreeSet<u16>,
+    /// The peers that sent a stored fragment or parity.
+    pub sources: SmallVec<[HostId; 2]>,
+    /// Only a subscriber can tell.
+    pub is_authentic: bool,
+    /// Present from the frame's decryption until its release.
+    pub plaintext: Option<(FrameHeader, Bytes)>,
 }
 
 impl CachedFrame {
     pub fn is_complete(&self) -> bool {
         self.has_last && self.received_count == self.fragments.len()
+    }
+
+    /// Returns whether the complete frame is authentic.
+    pub fn decrypt_payload(&mut self, decryptor: &FrameDecryptor) -> bool {
+        let assembled = assemble_frame(self.iter_fragments().map(|(_, message)| message));
+        self.plaintext = assembled.and_then(|(header, ciphertext)| {
+            let metadata = header.encode_metadata();
+            Some((header, decryptor.decrypt_payload(self.number, &metadata, ciphertext)?))
+        });
+        self.is_authentic = self.plaintext.is_some();
+        self.is_authentic
+    }
+
+    fn record_source(&mut self, peer: HostId) {
+        if !self.sources.contains(&peer) {
+            self.sources.push(peer);
+        }
+    }
+
+    fn count_bytes(&self) -> usize {
+        let parities = self.parities.iter().map(|(_, message)| message);
+        self.iter_fragments().map(|(_, message)| message).chain(parities).map(Bytes::len).sum()
     }
 
     /// Returns the received messages with their fragment indices.
@@ -100,7 +131,9 @@ impl CachedFrame {
 pub(crate) enum Insertion<'a> {
     New(&'a mut CachedFrame),
     Duplicate(&'a mut CachedFrame),
-    /// The window is full, or the fragment contradicts the others of its frame.
+    /// The fragment and the stored ones cannot belong to one frame.
+    Contradiction,
+    /// The window is full.
     Refused,
 }
 
@@ -124,6 +157,8 @@ pub(crate) struct FrameWindow {
     anchor: Option<FramePosition>,
     /// The newest frame that any message has named.
     newest: Option<FramePosition>,
+    /// The newest authentic frame that was released.
+    newest_released: Option<u64>,
 }
 
 impl FrameWindow {
@@ -142,13 +177,45 @@ impl FrameWindow {
         self.frames.get(self.find_index(number)).filter(|frame| frame.number == number)
     }
 
+    pub fn get_frame_mut(&mut self, number: u64) -> Option<&mut CachedFrame> {
+        self.frames.get_mut(self.find_index(number)).filter(|frame| frame.number == number)
+    }
+
+    pub fn remove_frame(&mut self, number: u64) -> Option<CachedFrame> {
+        self.get_frame(number)?;
+        let frame = self.frames.remove(self.find_index(number))?;
+        self.byte_count -= frame.count_bytes();
+        self.update_bounds();
+        Some(frame)
+    }
+
+    /// Returns to the authentic frame `number` if the cursor has skipped it before its time. A forged
+    /// fragment with a later number would otherwise end the stream.
+    pub fn rewind_cursor(&mut self, now: MonotonicTime, number: u64) {
+        let is_due = |frame: &CachedFrame| now - frame.captured_at >= MAX_REORDER_AGE;
+        if self.newest_released < Some(number)
+            && Some(number) < self.cursor
+            && let Some(frame) = self.get_frame(number).filter(|frame| !is_due(frame))
+        {
+            let position = Some(FramePosition { frame: number, captured_at: frame.captured_at });
+            let overdue = self.iter_frames(number).filter(|(_, frame)| is_due(frame));
+            for overdue_number in Vec::from_iter(overdue.map(|(number, _)| number)) {
+                self.remove_frame(overdue_number);
+            }
+            (self.cursor, self.anchor) = (Some(number), position);
+            self.newest = self.bounds.map(|[_, last]| last);
+        }
+    }
+
     pub fn get_newest_frame(&self) -> Option<(u64, &CachedFrame)> {
         self.iter_frames(0).next_back()
     }
 
-    /// Stops waiting for the frames before `frame`, which were not addressed to this host.
+    /// Stops waiting for the frames before `frame`, which were not addressed to this host. Segments
+    /// can arrive out of order, so an earlier start replaces one from which no frame has been released.
     pub fn start_at(&mut self, frame: u64, captured_at: MonotonicTime) {
-        if self.cursor.is_none_or(|cursor| cursor <= frame) {
+        let is_at_start = self.anchor.map(|anchor| anchor.frame) == self.cursor;
+        if is_at_start || self.cursor <= Some(frame) {
             self.cursor = Some(frame);
             self.anchor = Some(FramePosition { frame, captured_at });
         }
@@ -165,10 +232,10 @@ impl FrameWindow {
     pub fn insert_fragment(
         &mut self,
         header: &FragmentHeader,
-        captured_at: MonotonicTime,
+        message: &InboundMessage,
         forwardable: bool,
-        message: &Bytes,
     ) -> Insertion<'_> {
+        let InboundMessage { peer, body: ref message, origin_time: captured_at, .. } = *message;
         if self.frames.len() >= MAX_WINDOW_FRAMES || self.byte_count >= MAX_WINDOW_BYTES {
             return Insertion::Refused;
         }
@@ -189,22 +256,26 @@ impl FrameWindow {
                 received_count: 0,
                 has_last: false,
                 repaired_indexes: BTreeSet::new(),
+                sources: SmallVec::new(),
+                is_authentic: false,
+                plaintext: None,
             };
             self.frames.insert(frame_index, frame);
             self.update_bounds();
         }
         let frame = &mut self.frames[frame_index];
         let index = usize::from(header.index);
+        if frame.segment != header.segment {
+            return Insertion::Contradiction;
+        }
         if frame.fragments.get(index).is_some_and(Option::is_some) {
             return Insertion::Duplicate(frame);
         }
         let extends_frame = index >= frame.fragments.len();
-        if frame.segment != header.segment
-            || (extends_frame && frame.has_last)
-            || (!extends_frame && header.last)
-        {
-            return Insertion::Refused;
+        if (extends_frame && frame.has_last) || (!extends_frame && header.last) {
+            return Insertion::Contradiction;
         }
+        frame.record_source(peer);
         if extends_frame {
             frame.fragments.resize(index + 1, None);
         }
@@ -222,7 +293,7 @@ impl FrameWindow {
     }
 
     /// Stores a parity message if its frame is partly received.
-    pub fn insert_parity(&mut self, header: &FragmentHeader, message: &Bytes) {
+    pub fn insert_parity(&mut self, header: &FragmentHeader, message: &InboundMessage) {
         let frame_index = self.find_index(header.frame);
         if self.byte_count < MAX_WINDOW_BYTES
             && let Some(frame) = self.frames.get_mut(frame_index)
@@ -230,8 +301,9 @@ impl FrameWindow {
             && !frame.is_complete()
             && frame.parities.iter().all(|(group, _)| *group != header.index)
         {
-            frame.parities.push((header.index, message.clone()));
-            self.byte_count += message.len();
+            frame.parities.push((header.index, message.body.clone()));
+            frame.record_source(message.peer);
+            self.byte_count += message.body.len();
         }
     }
 
@@ -250,7 +322,8 @@ impl FrameWindow {
         mut release: impl FnMut(u64, &CachedFrame) -> bool,
     ) -> Vec<Range<u64>> {
         let mut skipped = Vec::new();
-        let mut pending = self.frames.range(self.find_index(self.cursor.unwrap_or(0))..).peekable();
+        let first_index = self.find_index(self.cursor.unwrap_or(0));
+        let mut pending = self.frames.range_mut(first_index..).peekable();
         while let Some(frame) = pending.next() {
             let number = frame.number;
             let is_due = |frame: &CachedFrame| now - frame.captured_at >= MAX_REORDER_AGE;
@@ -268,6 +341,8 @@ impl FrameWindow {
                     break;
                 }
                 skipped.push(number..number + 1);
+            } else if frame.plaintext.take().is_some() {
+                self.newest_released = Some(number);
             }
             self.cursor = Some(number + 1);
             self.anchor = Some(FramePosition { frame: number, captured_at: frame.captured_at });
@@ -291,6 +366,15 @@ impl FrameWindow {
         Some(anchor.captured_at + (next.captured_at - anchor.captured_at).mul_f64(fraction))
     }
 
+    /// Returns whether the frame at the cursor is lost, and later frames arrive without a keyframe.
+    pub fn needs_keyframe(&self, now: MonotonicTime) -> bool {
+        let is_lost = |captured_at| now - captured_at >= MAX_REORDER_AGE;
+        let iter_pending = || self.iter_frames(self.cursor.unwrap_or(0)).map(|(_, frame)| frame);
+        self.estimate_missing_capture_time().is_some_and(is_lost)
+            && iter_pending().any(CachedFrame::is_complete)
+            && !iter_pending().any(|frame| frame.keyframe && !is_lost(frame.captured_at))
+    }
+
     /// Returns the capture time of the newest frame that is known to exist.
     pub fn get_newest_capture_time(&self) -> MonotonicTime {
         self.newest.map_or(MonotonicTime::MIN, |newest| newest.captured_at)
@@ -309,9 +393,7 @@ impl FrameWindow {
         while self.bounds.is_some_and(|[first, _]| now - first.captured_at > DELIVERY_DEADLINE)
             && let Some(frame) = self.frames.pop_front()
         {
-            let parities = frame.parities.iter().map(|(_, message)| message);
-            let messages = frame.iter_fragments().map(|(_, message)| message).chain(parities);
-            self.byte_count -= messages.map(Bytes::len).sum::<usize>();
+            self.byte_count -= frame.count_bytes();
             self.update_bounds();
         }
     }

@@ -2,6 +2,8 @@
 
 mod admission;
 mod backlog;
+mod budget;
+mod downlink;
 mod edit_pages;
 pub(crate) mod former_children;
 mod forwarder;
@@ -9,11 +11,15 @@ mod frame_window;
 mod offload;
 mod parity;
 mod position;
-mod repair;
+mod quarantine;
 mod repetition;
+mod requester;
+pub(crate) mod second_path;
 mod silence;
 mod stream;
 mod subtree;
+mod supplier;
+mod supply_path;
 mod upstream;
 
 use std::collections::BTreeSet;
@@ -25,14 +31,17 @@ use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
 use self::backlog::BacklogMonitor;
+use self::budget::UplinkBudget;
 pub(crate) use self::frame_window::CachedFrame;
 use self::offload::Offloader;
-use self::repair::RequestOutcome;
-use self::silence::{SilenceObservations, announce_silence};
+use self::position::RoutePosition;
+use self::second_path::SecondPathBudget;
+use self::silence::SilenceObservations;
 use self::stream::Stream;
+use self::supplier::RequestOutcome;
 use crate::delivery::Delivery;
 use crate::links::Links;
-use crate::message::{Observation, PeerMessage, RepairRequest, Signal, decode_message};
+use crate::message::{Keyring, Observation, PeerMessage, RepairRequest, Signal, decode_message};
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(10);
 const ADMISSION_INTERVAL: Duration = Duration::from_millis(50);
@@ -50,23 +59,31 @@ pub(crate) struct Relay {
     monitoring_hosts: BTreeSet<HostId>,
     leaving: bool,
     backlog: BacklogMonitor,
+    /// As of the last admission.
+    budget: UplinkBudget,
+    /// The latest admission at which the uplink was short of a copy.
+    pub restricted_at: MonotonicTime,
     offloader: Offloader,
     silences: SilenceObservations,
+    second_paths: SecondPathBudget,
     next_maintenance_at: MonotonicTime,
     next_admission_at: MonotonicTime,
     next_advertisement_at: MonotonicTime,
 }
 
 impl Relay {
-    pub fn new(now: MonotonicTime) -> Self {
+    pub fn new(now: MonotonicTime, keyring: Keyring) -> Self {
         Self {
             streams: Streams::default(),
-            delivery: Delivery::new(now),
+            delivery: Delivery::new(now, keyring),
             monitoring_hosts: BTreeSet::new(),
             leaving: false,
             backlog: BacklogMonitor::default(),
+            budget: UplinkBudget::default(),
+            restricted_at: MonotonicTime::MIN,
             offloader: Offloader::new(now),
             silences: SilenceObservations::default(),
+            second_paths: SecondPathBudget::new(),
             next_maintenance_at: now,
             next_admission_at: now,
             next_advertisement_at: now,
@@ -82,27 +99,41 @@ impl Relay {
     ) {
         match decoded {
             PeerMessage::Fragment(header) => {
-                if let Some(stream) =
-                    open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
-                {
+                let segment = (header.stream, header.incarnation, header.segment);
+                if let Some(stream) = open_named_stream(
+                    &mut self.streams,
+                    links,
+                    &self.delivery,
+                    segment,
+                    message.peer,
+                ) {
                     stream.handle_fragment(links, &mut self.delivery, &header, message);
                 }
             }
             PeerMessage::Parity(header) => {
-                if let Some(stream) =
-                    open_stream(&mut self.streams, links.now, header.stream, header.incarnation)
+                if let Some(stream) = self.streams.get_mut(&header.stream)
+                    && stream.incarnation == header.incarnation
+                    && !stream.is_quarantined(&header, message.peer)
                 {
-                    stream.window.insert_parity(&header, &message.body);
+                    stream.window.insert_parity(&header, message);
                     stream.recover_fragment(links, &mut self.delivery, header.frame, message);
                 }
             }
             PeerMessage::Segment(segment) => {
-                if let Some(stream) = open_stream(
-                    &mut self.streams,
-                    links.now,
-                    segment.route.stream,
-                    segment.incarnation,
-                ) && stream.install_segment(links, &mut self.delivery, segment, message)
+                let is_duplicate = self.streams.get(&segment.route.stream).is_some_and(|stream| {
+                    stream.incarnation == segment.incarnation
+                        && stream.has_seen_segment(segment.number)
+                });
+                if (is_duplicate
+                    || message.peer == links.local_host
+                    || self.delivery.authenticate_segment(links, &segment, &message.body))
+                    && let Some(stream) = open_stream(
+                        &mut self.streams,
+                        links.now,
+                        segment.route.stream,
+                        segment.incarnation,
+                    )
+                    && stream.install_segment(links, &mut self.delivery, segment, message)
                 {
                     stream.review_upstreams(links);
                     if !self.leaving {
@@ -120,6 +151,19 @@ impl Relay {
             }
             // `Member` handles the others.
             PeerMessage::Observation(_) | PeerMessage::Proxy(_) => {}
+        }
+    }
+
+    /// Returns the share of its bitrate at which the media stage is to encode the next picture of
+    /// the published stream `id`. That makes the stream adaptive.
+    pub fn select_bitrate_percent(&mut self, links: &Links, id: StreamId) -> u8 {
+        let has_outputs = |position: &RoutePosition| !position.outputs.is_empty();
+        match self.streams.get_mut(&id) {
+            Some(stream) if stream.get_current_position().is_some_and(has_outputs) => {
+                stream.bitrate_selected_at = links.now;
+                self.budget.compute_bitrate_percent(links.endpoint.estimate_video_delay())
+            }
+            _ => 100,
         }
     }
 
@@ -144,8 +188,9 @@ impl Relay {
         let stream = self.streams.get_mut(&stream_id);
         match signal {
             Signal::Advertisement { incarnation, segment, frame } => {
+                let name = (stream_id, incarnation, segment);
                 let Some(stream) =
-                    open_stream(&mut self.streams, links.now, stream_id, incarnation)
+                    open_named_stream(&mut self.streams, links, &self.delivery, name, peer)
                 else {
                     return;
                 };
@@ -186,6 +231,16 @@ impl Relay {
                 {
                     upstream.handle_decline(links.now, peer);
                     stream.review_upstreams(links);
+                }
+            }
+            Signal::Pause => {
+                if let Some(stream) = stream {
+                    stream.paused_hosts.insert_host(links.now, peer);
+                }
+            }
+            Signal::CopyRequest { is_needed } => {
+                if let Some(stream) = stream {
+                    stream.handle_copy_request(links.now, peer, is_needed);
                 }
             }
             Signal::KeyframeRequest => self.send_keyframe_request(links, stream_id),
@@ -246,7 +301,7 @@ impl Relay {
 
     /// The caller must then call `handle_link_change`, which admits the new leases.
     pub fn handle_suspicion(&mut self, links: &mut Links, suspect: HostId) {
-        announce_silence(links, suspect);
+        self.silences.announce_silence(links, suspect);
         if !self.leaving {
             self.streams.values_mut().for_each(|stream| stream.push_repairs(links, suspect));
         }
@@ -282,14 +337,14 @@ impl Relay {
             now - stream.last_message_at < STREAM_IDLE_TIMEOUT
                 || stream.get_current_position().is_some_and(|position| position.is_orphan(links))
         });
-        if self.backlog.detect_standing_queue(now, links.endpoint.estimate_video_delay()) {
-            links.endpoint.defer_queued_video();
-        }
+        self.backlog.record_queue_delay(now, links.endpoint.estimate_video_delay());
         if now >= self.next_admission_at {
             self.admit_outputs(links);
         }
         if now >= self.next_advertisement_at {
             self.next_advertisement_at = now + ADVERTISEMENT_INTERVAL;
+            downlink::pause_excess_streams(links, &mut self.streams);
+            self.second_paths.review_streams(links, &mut self.streams);
             for stream in self.streams.values() {
                 stream.send_advertisements(links);
                 stream.release_unused_copy(links);
@@ -306,14 +361,41 @@ impl Relay {
         for position in self.streams.values_mut().flat_map(|stream| stream.positions.values_mut()) {
             position.review_subscriptions(&self.delivery);
         }
+        let (restrictions, budget) =
+            admission::find_copies_over_budget(links, &self.streams, &mut self.offloader);
+        self.budget = budget;
+        if restrictions.values().any(|it| *it != admission::Restriction::Suspended) {
+            self.restricted_at = links.now;
+        }
         let monitoring_hosts =
-            admission::admit_outputs(links, &mut self.streams, &mut self.offloader, self.leaving);
+            admission::admit_outputs(links, &mut self.streams, &restrictions, self.leaving);
         self.offloader.send_due_requests(links, &self.streams);
         for host in monitoring_hosts.union(&self.monitoring_hosts) {
             links.endpoint.set_fast_heartbeats(links.now, *host, monitoring_hosts.contains(host));
         }
         self.monitoring_hosts = monitoring_hosts;
     }
+}
+
+/// As `open_stream`, for a message that only names a segment. It may be forged, so it resets no stream
+/// that has a segment, unless a director has reported the end of that incarnation.
+fn open_named_stream<'a>(
+    streams: &'a mut Streams,
+    links: &mut Links,
+    delivery: &Delivery,
+    (id, incarnation, segment): (StreamId, Incarnation, u32),
+    source: HostId,
+) -> Option<&'a mut Stream> {
+    if let Some(stream) = streams.get_mut(&id).filter(|stream| stream.incarnation != incarnation) {
+        if incarnation < stream.incarnation {
+            return None;
+        }
+        if !stream.segments.is_empty() && !delivery.has_ended(id.track, stream.incarnation) {
+            stream.request_later_segment(links, source, segment);
+            return None;
+        }
+    }
+    open_stream(streams, links.now, id, incarnation)
 }
 
 /// Returns the state of a stream, which a newer incarnation resets. Returns `None` for a fenced
@@ -328,10 +410,11 @@ fn open_stream(
         return None;
     }
     let stream = streams.get_or_insert_with(id, || Box::new(Stream::new(id, incarnation, now)));
-    if incarnation < stream.incarnation {
+    // Only a segment proves an incarnation.
+    if incarnation < stream.incarnation && !stream.segments.is_empty() {
         return None;
     }
-    if incarnation > stream.incarnation {
+    if incarnation != stream.incarnation {
         **stream = Stream::new(id, incarnation, now);
     }
     stream.last_message_at = now;

@@ -1,4 +1,5 @@
-//! Sends a fragment or segment twice where a retransmission on request would arrive after the deadline.
+//! Sends a fragment or segment twice where a retransmission on request would arrive after the deadline,
+//! and audio also on a lossy link, where it would arrive too late for the monitor mix.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -18,6 +19,10 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(10);
 const VIDEO_LOSS_BURST_DURATION: Duration = Duration::from_millis(40);
 /// A burst lasts longer on a link that carries few datagrams.
 const AUDIO_LOSS_BURST_DURATION: Duration = Duration::from_millis(100);
+/// From this loss on, a link repeats all audio.
+const MIN_REPEATED_LOSS_PERMILLE: u16 = 5;
+/// Outlasts most outages of an access link, which a second path shares.
+const LOSSY_LINK_REPETITION_DELAY: Duration = Duration::from_millis(45);
 
 struct Repetition {
     due_at: MonotonicTime,
@@ -35,18 +40,22 @@ impl RepetitionQueue {
     /// Records that the fragment or segment `body` was just sent to `output`.
     pub fn record_message(
         &mut self,
-        now: MonotonicTime,
+        links: &Links,
         output: &Output,
         kind: TrackKind,
         captured_at: MonotonicTime,
         body: &Bytes,
     ) {
+        let is_lossy = kind == TrackKind::Audio
+            && (links.endpoint.get_link_status(output.host))
+                .is_some_and(|link| link.loss_permille >= MIN_REPEATED_LOSS_PERMILLE);
         let burst_duration = match kind {
+            TrackKind::Audio if is_lossy => LOSSY_LINK_REPETITION_DELAY,
             TrackKind::Audio => AUDIO_LOSS_BURST_DURATION,
             TrackKind::Video => VIDEO_LOSS_BURST_DURATION,
         };
-        let due_at = now + burst_duration;
-        if due_at + output.one_way_delay * 3 > captured_at + FRAME_LIFETIME {
+        let due_at = links.now + burst_duration;
+        if is_lossy || due_at + output.one_way_delay * 3 > captured_at + FRAME_LIFETIME {
             let (peer, body) = (output.host, body.clone());
             self.0.push_back(Repetition { due_at, peer, kind, captured_at, body });
         }

@@ -1,7 +1,8 @@
 //! Shares the loss of a supplier with the peers that get no media from it.
 //!
 //! The director needs the reports of a majority, and a link without media times out up to 600 ms
-//! later than one with fast heartbeats. See `journal/host-liveness.md`.
+//! later than one with fast heartbeats, and an idle one later still. See `journal/host-liveness.md`
+//! and `journal/idle-links.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,24 +17,44 @@ use crate::message::Observation;
 const MIN_OBSERVER_COUNT: usize = 3;
 /// Covers the range of the fast timeout and of the one-way delays.
 const OBSERVATION_LIFETIME: Duration = Duration::from_millis(200);
-
-/// Tells every reachable peer that `suspect` is silent, if that sent fast heartbeats.
-pub(super) fn announce_silence(links: &mut Links, suspect: HostId) {
-    if links.endpoint.get_link_status(suspect).is_some_and(|link| link.fast_heartbeats) {
-        let peers = links.endpoint.iter_peers().filter(|peer| links.is_reachable(*peer));
-        for peer in Vec::from_iter(peers) {
-            links.send_observation(peer, Observation::Silence(suspect));
-        }
-    }
-}
+/// Within this time a host announces at most one silent peer that sent no fast heartbeats, since one
+/// that is cut off loses them all.
+const SLOW_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
+/// A probe that observations have started fails within this time.
+const PROBE_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct SilenceObservations {
     /// By suspect and observer, which are both peers.
     arrival_times: BTreeMap<(HostId, HostId), MonotonicTime>,
+    /// By suspect, when enough observers last reported it.
+    probe_times: BTreeMap<HostId, MonotonicTime>,
+    next_slow_announcement_at: Option<MonotonicTime>,
 }
 
 impl SilenceObservations {
+    /// Tells every reachable peer that `suspect` is silent, if their own links may show that later.
+    pub fn announce_silence(&mut self, links: &mut Links, suspect: HostId) {
+        let Some(link) = links.endpoint.get_link_status(suspect) else { return };
+        if !link.fast_heartbeats {
+            let is_known = self
+                .probe_times
+                .get(&suspect)
+                .is_some_and(|time| links.now - *time < PROBE_DURATION);
+            if is_known
+                || !links.endpoint.slows_idle_links()
+                || Some(links.now) < self.next_slow_announcement_at
+            {
+                return;
+            }
+            self.next_slow_announcement_at = Some(links.now + SLOW_ANNOUNCEMENT_INTERVAL);
+        }
+        let peers = links.endpoint.iter_peers().filter(|peer| links.is_reachable(*peer));
+        for peer in Vec::from_iter(peers) {
+            links.send_observation(peer, Observation::Silence(suspect));
+        }
+    }
+
     /// Probes `suspect` once enough peers have lost it.
     pub fn handle_observation(&mut self, links: &mut Links, observer: HostId, suspect: HostId) {
         if !links.is_reachable(suspect) {
@@ -43,6 +64,8 @@ impl SilenceObservations {
         self.arrival_times.insert((suspect, observer), links.now);
         let observers = self.arrival_times.keys().filter(|(host, _)| *host == suspect);
         if observers.count() >= MIN_OBSERVER_COUNT {
+            self.probe_times.retain(|_, time| links.now - *time < PROBE_DURATION);
+            self.probe_times.insert(suspect, links.now);
             links.verify_liveness(suspect);
         }
     }

@@ -11,13 +11,15 @@ use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
+use super::downlink::PausedHosts;
 use super::forwarder::Forwarder;
 use super::frame_window::{FrameWindow, Insertion};
 use super::position::RoutePosition;
-use crate::delivery::Delivery;
+use super::quarantine::Quarantine;
+use crate::delivery::{Delivery, DeliveryOrder};
 use crate::event::TraceEvent;
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::{FragmentHeader, PeerMessage, Signal, decode_message};
+use crate::message::{FragmentHeader, FrameDecryptor, PeerMessage, Signal, decode_message};
 use crate::segment::Segment;
 
 /// A frame above its track's declared bitrate is forwarded only while the queue is shorter.
@@ -32,6 +34,8 @@ pub(super) struct LiveSegment {
     /// Equals `segment.route.id`, which would cost a cache miss to read.
     pub route_id: RouteId,
     pub encoded: Bytes,
+    /// `None` unless this host may read the segment's frames.
+    pub decryptor: Option<FrameDecryptor>,
     /// The capture time of the first frame.
     pub started_at: MonotonicTime,
 }
@@ -50,11 +54,15 @@ pub(super) struct Stream {
     /// One entry for each route of `segments` that includes this host.
     pub positions: SmallMap<RouteId, RoutePosition>,
     pub window: FrameWindow,
+    pub quarantines: SmallMap<HostId, Quarantine>,
     pub last_message_at: MonotonicTime,
     /// The cursor's value and the time at which that frame was first found missing.
     pub missing_since: Option<(u64, MonotonicTime)>,
     /// When this publisher last began to withhold a child's copy for the sake of an orphan.
     pub bypass_started_at: MonotonicTime,
+    /// When this publisher's media stage last asked for the stream's bitrate.
+    pub bitrate_selected_at: MonotonicTime,
+    pub paused_hosts: PausedHosts,
     /// Until when each supplier may answer a repair request of this host.
     pub repair_deadlines: SmallMap<HostId, MonotonicTime>,
     /// Earlier segments have expired. Hosts that accepted one again would flood each other with it.
@@ -74,10 +82,13 @@ impl Stream {
             segments: SmallMap::default(),
             positions: SmallMap::default(),
             window: FrameWindow::default(),
+            quarantines: SmallMap::default(),
             last_message_at: now,
             missing_since: None,
             bypass_started_at: MonotonicTime::MIN,
             repair_deadlines: SmallMap::default(),
+            bitrate_selected_at: MonotonicTime::MIN,
+            paused_hosts: PausedHosts::default(),
             first_live_segment: 0,
             forwarder: Forwarder::default(),
             recent_edit_pages: VecDeque::new(),
@@ -91,6 +102,16 @@ impl Stream {
         now - self.window.get_newest_capture_time() < DELIVERY_DEADLINE
     }
 
+    /// Returns whether this host encodes the stream, and so can lower its bitrate.
+    pub fn is_adaptive(&self, now: MonotonicTime) -> bool {
+        now - self.bitrate_selected_at < DELIVERY_DEADLINE
+    }
+
+    /// Returns whether this host has asked its parent to stop the stream.
+    pub fn is_paused(&self, links: &Links) -> bool {
+        self.paused_hosts.contains_host(links.now, links.local_host)
+    }
+
     pub fn get_current_route_id(&self) -> Option<RouteId> {
         self.segments.last_key_value().map(|(_, live)| live.route_id)
     }
@@ -100,7 +121,20 @@ impl Stream {
         self.positions.get(&self.get_current_route_id()?)
     }
 
-    /// Installs `segment`, passes it on, and forwards the fragments that waited for it.
+    /// Returns whether the segment `number` is live or has expired.
+    pub fn has_seen_segment(&self, number: u32) -> bool {
+        number < self.first_live_segment || self.segments.contains_key(&number)
+    }
+
+    /// Asks `source` for the segment `number` of a later incarnation, which alone can prove that one.
+    pub fn request_later_segment(&mut self, links: &mut Links, source: HostId, number: u32) {
+        if links.now >= self.next_segment_request_at {
+            links.send_signal(source, self.id, &Signal::SegmentRequest { segment: number });
+            self.next_segment_request_at = links.now + SEGMENT_REQUEST_INTERVAL;
+        }
+    }
+
+    /// Installs the authentic `segment`, passes it on, and forwards the fragments that waited for it.
     ///
     /// Returns false if the segment was already known.
     pub fn install_segment(
@@ -110,10 +144,7 @@ impl Stream {
         segment: Segment,
         message: &InboundMessage,
     ) -> bool {
-        if segment.number < self.first_live_segment
-            || self.segments.contains_key(&segment.number)
-            || self.segments.len() >= MAX_LIVE_SEGMENTS
-        {
+        if self.has_seen_segment(segment.number) || self.segments.len() >= MAX_LIVE_SEGMENTS {
             return false;
         }
         let route = segment.route.clone();
@@ -146,7 +177,9 @@ impl Stream {
         let previous_position =
             predecessor.and_then(|(_, live)| self.positions.get(&live.route_id));
         if position.is_some() && links.now - started_at < FRAME_LIFETIME {
-            if previous_position.is_none() {
+            // Otherwise frames of an earlier route may be outstanding.
+            let mut earlier = self.segments.range(..segment.number);
+            if !earlier.any(|(_, live)| self.positions.contains_key(&live.route_id)) {
                 self.window.start_at(segment.first_frame, started_at);
             }
             if !segment.is_idle {
@@ -175,14 +208,24 @@ impl Stream {
             if route.kind == TrackKind::Video && (!is_planned || position.is_none()) {
                 let log = (self.id.track, self.incarnation);
                 let has_descendants = output.subtree.descendant_count > 0;
-                delivery.record_former_child(links.now, log, output.host, has_descendants);
+                let is_relay = previous_position
+                    .is_some_and(|it| it.route.iter_subscribers().all(|host| host != output.host));
+                delivery.record_former_child(
+                    links.now,
+                    log,
+                    output.host,
+                    has_descendants,
+                    is_relay,
+                );
             }
         }
 
         // Protected hosts learn the route even if their parent has failed, and the neighbors in
         // the previous route learn that it has ended.
         let neighbors = position.into_iter().chain(previous_position).flat_map(|position| {
-            position.outputs.iter().map(|output| output.host).chain(position.iter_protected_hosts())
+            let copies = self.forwarder.second_paths.iter_destinations(links.now, position);
+            let outputs = position.outputs.iter().map(|output| output.host);
+            outputs.chain(position.iter_protected_hosts()).chain(copies)
         });
         for neighbor in
             neighbors.filter(|neighbor| *neighbor != message.peer).collect::<BTreeSet<_>>()
@@ -192,13 +235,7 @@ impl Stream {
         if let Some(position) = position {
             for output in position.iter_destinations(message.peer) {
                 let repetitions = &mut self.forwarder.repetitions;
-                repetitions.record_message(
-                    links.now,
-                    output,
-                    route.kind,
-                    started_at,
-                    &message.body,
-                );
+                repetitions.record_message(links, output, route.kind, started_at, &message.body);
             }
             let waiting_frames = self
                 .window
@@ -208,16 +245,35 @@ impl Stream {
                 self.forwarder.forward_frame(links, position, message.peer, frame);
             }
         }
+        let decryptor = delivery.keyring.unwrap_segment_key(&segment, links.local_host);
+        let frames = self.window.iter_frames(0).filter(|(_, it)| it.segment == segment.number);
+        let waiting_numbers = Vec::from_iter(frames.map(|(number, _)| number));
+        let encoded = message.body.clone();
         self.segments.insert(
             segment.number,
-            LiveSegment { segment, route_id: route.id, encoded: message.body.clone(), started_at },
+            LiveSegment { segment, route_id: route.id, encoded, decryptor, started_at },
         );
+        waiting_numbers.into_iter().for_each(|number| self.decrypt_frame(links, number));
         self.release_frames(links, delivery);
         true
     }
 
-    /// Stores a fragment and forwards it at once, unless it is a duplicate or has expired.
     pub fn handle_fragment(
+        &mut self,
+        links: &mut Links,
+        delivery: &mut Delivery,
+        header: &FragmentHeader,
+        message: &InboundMessage,
+    ) {
+        if self.is_quarantined(header, message.peer) {
+            self.handle_quarantined_fragment(links, delivery, header, message);
+        } else {
+            self.accept_fragment(links, delivery, header, message);
+        }
+    }
+
+    /// Stores a fragment and forwards it at once, unless it is a duplicate or has expired.
+    pub fn accept_fragment(
         &mut self,
         links: &mut Links,
         delivery: &mut Delivery,
@@ -244,12 +300,7 @@ impl Stream {
                 && self.repair_deadlines.get(&message.peer).is_some_and(|until| now < *until));
         let forwardable =
             !header.excess || links.endpoint.queue_delay() < MAX_QUEUE_DELAY_FOR_EXCESS;
-        let frame = match self.window.insert_fragment(
-            header,
-            message.origin_time,
-            forwardable,
-            &message.body,
-        ) {
+        let frame = match self.window.insert_fragment(header, message, forwardable) {
             Insertion::New(frame) => frame,
             Insertion::Duplicate(frame) => {
                 let repair = is_repair || frame.repaired_indexes.remove(&header.index);
@@ -260,6 +311,12 @@ impl Stream {
                     from: message.peer,
                     repair,
                 });
+                return;
+            }
+            Insertion::Contradiction => {
+                if self.resolve_contradiction(links, header, message.peer) {
+                    self.handle_quarantined_fragment(links, delivery, header, message);
+                }
                 return;
             }
             Insertion::Refused => return,
@@ -297,7 +354,9 @@ impl Stream {
                 retransmitted: message.retransmitted,
             });
             self.forwarder.record_complete_frame(now - message.origin_time);
+            self.decrypt_frame(links, header.frame);
             self.release_frames(links, delivery);
+            self.release_early_frame(links, delivery, header.frame);
         } else if frame.has_usable_parity() {
             self.recover_fragment(links, delivery, header.frame, message);
         }
@@ -342,7 +401,15 @@ impl Stream {
     pub fn run_maintenance(&mut self, links: &mut Links, delivery: &mut Delivery) {
         let now = links.now;
         self.release_frames(links, delivery);
+        if self.window.needs_keyframe(now)
+            && self.get_current_position().is_some_and(|position| {
+                position.is_subscriber() && position.route.kind == TrackKind::Video
+            })
+        {
+            delivery.send_keyframe_request(now, self.id);
+        }
         self.window.remove_expired_frames(now);
+        self.review_quarantines(now);
         self.recent_edit_pages.retain(|(sent_at, _)| now - *sent_at <= DELIVERY_DEADLINE);
         self.forwarder.repetitions.send_due_messages(links);
         if let Some(unknown) = self.unknown_segment.take_if(|unknown| unknown.request_at <= now)
@@ -374,6 +441,42 @@ impl Stream {
         if self.segments.is_empty() {
             return;
         }
+        self.skip_foreign_segments();
+        self.release_ordered_frames(links, delivery);
+        while self.skip_foreign_segments() {
+            self.release_ordered_frames(links, delivery);
+        }
+    }
+
+    /// Gives the complete frame `number` to early readers, if it is audio and waits behind the cursor.
+    fn release_early_frame(&self, links: &mut Links, delivery: &mut Delivery, number: u64) {
+        if self.window.cursor().is_some_and(|cursor| cursor < number)
+            && let Some(frame) = self.window.get_frame(number)
+            && let Some(live) = self.segments.get(&frame.segment)
+            && live.segment.route.kind == TrackKind::Audio
+            && self.positions.get(&live.route_id).is_some_and(RoutePosition::is_subscriber)
+            && frame.edit_version <= delivery.edit_logs.get_version(self.id.track, self.incarnation)
+        {
+            delivery.deliver_frame(links, DeliveryOrder::Early, &live.segment, number, frame);
+        }
+    }
+
+    /// Moves a cursor that is in a segment without this host to the next segment with it. Returns
+    /// whether it did.
+    fn skip_foreign_segments(&mut self) -> bool {
+        let Some(cursor) = self.window.cursor().filter(|_| self.segments.len() > 1) else {
+            return false;
+        };
+        let has_position = |live: &&LiveSegment| self.positions.contains_key(&live.route_id);
+        let is_started = |live: &&LiveSegment| live.segment.first_frame <= cursor;
+        let current = self.segments.values().take_while(is_started).last();
+        let next = self.segments.values().skip_while(is_started).find(has_position);
+        let next =
+            next.filter(|it| !is_started(it) && current.is_some_and(|it| !has_position(&it)));
+        next.map(|live| self.window.start_at(live.segment.first_frame, live.started_at)).is_some()
+    }
+
+    fn release_ordered_frames(&mut self, links: &mut Links, delivery: &mut Delivery) {
         let skipped = self.window.advance_cursor(links.now, |number, frame| {
             let Some(live) = self.segments.get(&frame.segment) else {
                 return false;
@@ -382,10 +485,17 @@ impl Stream {
                 let edit_logs = &delivery.edit_logs;
                 if frame.edit_version > 0
                     && frame.edit_version > edit_logs.get_version(self.id.track, self.incarnation)
+                    || delivery.awaits_previous_rendition(links.now, &live.segment, number, frame)
                 {
                     return false;
                 }
-                delivery.deliver_frame(links, &live.segment, number, frame);
+                delivery.deliver_frame(
+                    links,
+                    DeliveryOrder::Complete,
+                    &live.segment,
+                    number,
+                    frame,
+                );
             }
             true
         });

@@ -25,6 +25,16 @@ struct Subscriber {
     relay: Relay,
     endpoint: Endpoint,
     events: EventSink,
+    encryptor: FrameEncryptor,
+}
+
+fn create_keyring(host: HostId) -> Keyring {
+    let get_key = |host: HostId| PrivateKey([host.0 as u8 + 1; 32]);
+    let mut keyring = Keyring::new(get_key(host), "test", &[1; 32]);
+    for other in [PARENT, SIBLING, LOCAL_HOST] {
+        keyring.insert_joined_host(other, get_key(other).derive_public_key());
+    }
+    keyring
 }
 
 impl Subscriber {
@@ -34,18 +44,22 @@ impl Subscriber {
             incarnation: Incarnation(1),
             private_key: PrivateKey([1; 32]),
             session: "test".into(),
-            uplink_limit_bps: 25_000_000,
+            uplink_limit_bps: Some(25_000_000),
             seed: [1; 32],
         };
         let endpoint = Endpoint::new(config, NOW);
         let events = EventSink { trace_enabled: true, ..EventSink::default() };
-        let mut subscriber = Self { relay: Relay::new(NOW), endpoint, events };
-        subscriber.receive_original(PARENT, &encode_segment(&build_segment()));
+        let (mut segment, mut keyring) = (build_segment(), create_keyring(PARENT));
+        let (encryptor, keys) = keyring.create_segment_key(&segment.route, 0, |_| true);
+        segment.keys = Some(keys);
+        let relay = Relay::new(NOW, create_keyring(LOCAL_HOST));
+        let mut subscriber = Self { relay, endpoint, events, encryptor };
+        subscriber.receive_original(PARENT, &encode_segment(&segment, &mut keyring));
         subscriber
     }
 
     fn receive_message(&mut self, peer: HostId, body: &Bytes, retransmitted: bool) {
-        let Self { relay, endpoint, events } = self;
+        let Self { relay, endpoint, events, .. } = self;
         let mut links = Links { now: NOW, local_host: LOCAL_HOST, endpoint, events };
         let body = body.clone();
         let message = InboundMessage { peer, body, retransmitted, origin_time: NOW, sent_at: NOW };
@@ -89,10 +103,16 @@ fn build_segment() -> Segment {
         base_timestamp: SessionTimestamp(0),
         edit_version: 0,
         is_idle: false,
+        is_handover: false,
+        monitor_hosts: Vec::new(),
+        input_delay_ms: 0,
+        publisher_delays_ms: Vec::new(),
+        keys: None,
     }
 }
 
 fn encode_keyframe() -> Vec<Bytes> {
+    let encryptor = Subscriber::new().encryptor;
     let header = FragmentHeader {
         stream: STREAM,
         incarnation: Incarnation(1),
@@ -106,10 +126,11 @@ fn encode_keyframe() -> Vec<Bytes> {
         timestamp_offset_us: 0,
         sequence_offset: 0,
         sequence_step: 1,
-        frame_type: FrameType::AlignedKeyframe,
+        frame_type: FrameType::Keyframe,
         edit_version: 0,
     };
-    let fragments = encode_fragments(header, &frame_header, &[7; 40_000]);
+    let ciphertext = encryptor.encrypt_payload(0, &frame_header.encode_metadata(), &[7; 40_000]);
+    let fragments = encode_fragments(header, &frame_header, &ciphertext);
     fragments.into_iter().map(|(_, body)| body).collect()
 }
 

@@ -1,6 +1,6 @@
 //! Edits hide the content of formats that the media stage does not decode.
 
-use trackmesh_host_core::{FrameAnnotations, HostEvent};
+use trackmesh_host_core::{FrameAnnotations, HostEvent, PublishError};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -35,6 +35,13 @@ const VIDEO_FORMATS: [(&str, &[u8], &[u8]); 11] = [
     ("WebM", b"\x1a\x45\xdf\xa3\x9f\x42\x86", b"\xa3\x41\x02\x81"),
 ];
 
+fn start_network() -> Network {
+    let mut network = Network::new(2);
+    network.is_opaque = false;
+    network.set_route(&[(1, 0, None)]);
+    network
+}
+
 fn send_edit(network: &mut Network, track: &str, id: u64, operation: EditOperation) {
     let track = network.manifest.find_track(track).unwrap();
     let edit = Edit { track, ..build_edit(network, id, Some(0), operation) };
@@ -52,8 +59,7 @@ fn video_that_the_stage_cannot_decode_is_withheld_from_an_edit_to_the_keyframe_a
         for operation in
             [EditOperation::Mask(REGION), EditOperation::Crop(REGION), EditOperation::Blank]
         {
-            let mut network = Network::new(2);
-            network.set_route(&[(1, 0, None)]);
+            let mut network = start_network();
             for index in 0..12 {
                 match index {
                     3 => send_edit(&mut network, "h0/camera", 1, operation),
@@ -77,8 +83,7 @@ fn video_that_the_stage_cannot_decode_is_withheld_from_an_edit_to_the_keyframe_a
 #[test]
 fn a_leading_picture_that_may_refer_to_a_blanked_group_is_withheld() {
     let (_, keyframe, dependent) = VIDEO_FORMATS[1];
-    let mut network = Network::new(2);
-    network.set_route(&[(1, 0, None)]);
+    let mut network = start_network();
     let start_us = network.get_timestamp().0 + 200_000;
     let get_timestamp = |index: u64| Some(SessionTimestamp(start_us + index * 40_000));
     for (id, index, operation) in [(1, 1, EditOperation::Blank), (2, 4, CLEAR)] {
@@ -96,13 +101,13 @@ fn a_leading_picture_that_may_refer_to_a_blanked_group_is_withheld() {
         assert_eq!(result.is_err(), [4, 5].contains(&index), "index={index}");
         network.advance_time(40);
     }
+    network.advance_time(300);
     assert_eq!(list_sequences_with_payload(&network), [0, 4, 7, 8, 9, 10, 11, 12]);
 }
 
 #[test]
 fn malformed_keyframes_let_no_h264_pass_a_mask() {
-    let mut network = Network::new(2);
-    network.set_route(&[(1, 0, None)]);
+    let mut network = start_network();
     send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION));
     let idr = b"\0\0\x01\x67\0\0\x01\x68\0\0\x01\x65s";
     let frames: [(&[u8], _); 5] =
@@ -113,7 +118,8 @@ fn malformed_keyframes_let_no_h264_pass_a_mask() {
         network.advance_time(40);
     }
     // Another source may send synthetic frames.
-    let annotations = FrameAnnotations { starts_connection: true, ..Default::default() };
+    let annotations =
+        FrameAnnotations { starts_connection: true, is_opaque: true, ..Default::default() };
     let (now, metadata) = (network.now, PublishMetadata { keyframe: true, timestamp_us: None });
     let core = &mut network.hosts[0].core;
     core.publish_annotated_frame(now, "camera", None, metadata, b"new", &annotations).unwrap();
@@ -160,215 +166,74 @@ fn an_opus_packet_with_a_copy_of_muted_audio_is_withheld() {
 }
 
 /// Publishes 12 frames with a mask on the frames 3 to 6. Returns the delivered sequence numbers.
-fn publish_across_mask(payload: &[u8], keyframe_indexes: &[u64]) -> Vec<u64> {
-    let mut network = Network::new(2);
-    network.set_route(&[(1, 0, None)]);
+fn publish_across_mask(payload: &[u8], keyframe_indexes: &[u64], is_opaque: bool) -> Vec<u64> {
+    let mut network = start_network();
+    network.is_opaque = is_opaque;
     for index in 0..12 {
         match index {
             3 => send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION)),
             7 => send_edit(&mut network, "h0/camera", 2, CLEAR),
             _ => {}
         }
-        let annotations = FrameAnnotations { starts_connection: index == 0, ..Default::default() };
-        let keyframe = keyframe_indexes.contains(&index);
-        let metadata = PublishMetadata { keyframe, timestamp_us: None };
-        let (now, core) = (network.now, &mut network.hosts[0].core);
-        let result =
-            core.publish_annotated_frame(now, "camera", None, metadata, payload, &annotations);
+        let result = network.publish_frame(None, keyframe_indexes.contains(&index), payload);
         network.advance_time(40);
-        assert_eq!(result.is_ok(), list_sequences_with_payload(&network).contains(&index));
+        let is_delivered = list_sequences_with_payload(&network).contains(&index);
+        assert_eq!(result.err(), (!is_delivered).then_some(PublishError::UndeclaredFormat));
     }
     list_sequences_with_payload(&network)
 }
 
-fn build_random_bytes(length: usize) -> Vec<u8> {
-    let states = std::iter::successors(Some(7u64), |state| {
-        Some(state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1))
-    });
-    states.skip(1).take(length).map(|state| (state >> 56) as u8).collect()
-}
-
-/// Returns one picture of the `lavfi` graph.
-fn render_picture(graph: &str, pixel_format: &str) -> Vec<u8> {
-    let output = std::process::Command::new("ffmpeg")
-        .args(["-v", "error", "-f", "lavfi", "-i", graph, "-frames:v", "1"])
-        .args(["-pix_fmt", pixel_format, "-f", "rawvideo", "-"])
-        .output()
-        .expect("the test needs ffmpeg");
-    assert!(output.status.success(), "graph={graph} output={output:?}");
-    output.stdout
-}
-
 #[test]
-fn raw_pixels_are_withheld_under_a_mask() {
-    for graph in [
-        "testsrc=size=64x48",
-        "mandelbrot=size=64x48,noise=alls=12",
-        "color=white:size=64x48,drawbox=20:20:2:10:black:fill,drawbox=20:20:8:2:black:fill",
-    ] {
-        for pixel_format in
-            ["gray", "yuv420p", "yuyv422", "rgb24", "rgba", "yuv420p10le", "rgb48be"]
-        {
-            let sequences = publish_across_mask(&render_picture(graph, pixel_format), &[0, 5, 10]);
-            assert_eq!(sequences, [0, 1, 2, 10, 11], "graph={graph} pixel_format={pixel_format}");
-        }
+fn only_payloads_that_are_declared_opaque_pass_a_mask() {
+    for payload in [&b"\x1f\x8b\x08\0 compressed pixels"[..], &[0; 6000], br#"{"sequence": 17}"#] {
+        assert_eq!(publish_across_mask(payload, &[0, 5, 10], false), [0, 1, 2, 10, 11]);
+        assert_eq!(publish_across_mask(payload, &[], false), [0, 1, 2]);
+        assert_eq!(publish_across_mask(payload, &[], true), Vec::from_iter(0..12));
     }
+    assert_eq!(publish_across_mask(b"\0\0\x01\x41", &[0], true), Vec::from_iter(0..12));
 }
 
 #[test]
-fn raw_pixels_need_a_keyframe_only_after_an_edit_and_if_their_source_flags_them() {
-    let payload = render_picture("testsrc=size=64x48", "yuv420p");
-    assert_eq!(publish_across_mask(&payload, &[]), [0, 1, 2, 7, 8, 9, 10, 11]);
-    assert_eq!(publish_across_mask(&payload, &[2, 9]), [0, 1, 2, 9, 10, 11]);
-}
-
-#[test]
-fn synthetic_frames_with_any_usual_filler_pass_a_mask() {
-    let random = build_random_bytes(6000);
-    let build_ramp = |period| Vec::from_iter((0..6000_usize).map(|index| (index % period) as u8));
-    for (name, filler) in [
-        ("none", Vec::new()),
-        ("zeros", vec![0; 6000]),
-        ("repeated word", 7_u64.to_be_bytes().repeat(750)),
-        ("repeated digest", random[..32].repeat(190)),
-        ("repeated block", random[..1000].repeat(6)),
-        ("repeated text", b"h0/camera 17 1800000000000000;".repeat(200)),
-        ("ramp of 256", build_ramp(256)),
-        ("ramp of 251", build_ramp(251)),
-        ("32-bit counter", (0..1500_u32).flat_map(u32::to_be_bytes).collect()),
-        ("64-bit counter", (900..1650_u64).flat_map(u64::to_le_bytes).collect()),
-        ("decimal digits", random.iter().map(|byte| b'0' + byte % 10).collect()),
-        ("random", random.clone()),
-    ] {
-        for header in [&br#"{"sequence": 17, "timestamp_us": 1800000000000000}"#[..], &random[..21]]
-        {
-            let payload = [header, &filler, &random[..4]].concat();
-            assert_eq!(publish_across_mask(&payload, &[0]), Vec::from_iter(0..12), "name={name}");
-        }
+fn undeclared_payloads_that_resemble_h264_pass_without_an_edit() {
+    let mut network = start_network();
+    for counter in 250..300_u32 {
+        network.publish_frame(None, counter == 250, &counter.to_be_bytes()).unwrap();
+        network.advance_time(40);
     }
+    assert_eq!(list_sequences_with_payload(&network), Vec::from_iter(0..50));
 }
 
 #[test]
-fn a_restarted_publisher_withholds_masked_frames_until_a_keyframe_shows_their_format() {
-    let (_, vp8_keyframe, vp8_frame) = VIDEO_FORMATS[5];
-    let random = build_random_bytes(2000);
-    let padded = [&random[..20], &[0; 500]].concat();
-    // A real VP8 frame can repeat a pattern for hundreds of bytes.
-    let vp8_frame =
-        &[vp8_frame, &random[..100], &random[..29].repeat(9), &random[..40]].concat()[..];
-    // Whether the frames before the keyframe pass, and those from it on.
-    for (keyframe, dependent, expected) in [
-        (vp8_keyframe, vp8_frame, [false, false]),
-        (&random, &random, [false, true]),
-        (&padded, &padded, [true, true]),
-    ] {
-        let mut network = Network::new(1);
+fn an_undeclared_connection_that_starts_after_an_edit_waits_for_a_keyframe() {
+    let mut network = start_network();
+    send_edit(&mut network, "h0/camera", 1, EditOperation::Blank);
+    network.advance_time(100);
+    send_edit(&mut network, "h0/camera", 2, CLEAR);
+    for index in 0..20 {
+        network.advance_time(1000);
+        assert_eq!(network.publish_frame(None, index == 18, b"frame").is_ok(), index >= 18);
+    }
+    let mut events = network.hosts[0].events.iter();
+    assert!(events.any(|event| matches!(event, HostEvent::KeyframeRequested { .. })));
+}
+
+#[test]
+fn a_restarted_publisher_withholds_undeclared_frames_under_an_earlier_mask() {
+    for (name, keyframe, dependent) in VIDEO_FORMATS {
+        let mut network = start_network();
         let mut mask = build_edit(&network, 1, Some(0), EditOperation::Mask(REGION));
         mask.verdict = Verdict::Accepted { target: mask.target.unwrap() };
         network.hosts[0] = network.start_host(0, 2, vec![mask]);
-        for index in 0..6 {
+        for payload in [dependent, dependent, keyframe, dependent] {
             network.advance_time(40);
-            let annotations = FrameAnnotations {
-                starts_connection: index == 0,
-                awaits_first_keyframe: index < 3,
-                ..Default::default()
-            };
-            let metadata = PublishMetadata { keyframe: index == 3, timestamp_us: None };
-            let payload = if metadata.keyframe { keyframe } else { dependent };
-            let (now, core) = (network.now, &mut network.hosts[0].core);
-            let result =
-                core.publish_annotated_frame(now, "camera", None, metadata, payload, &annotations);
-            assert_eq!(result.is_ok(), expected[index / 3], "index={index} result={result:?}");
+            network.hosts[0].core.set_local_readers(true);
+            let result = network.publish_frame(None, payload == keyframe, payload);
+            // Some formats resemble H.264, so they wait for the stage.
+            let is_withheld = matches!(
+                result,
+                Err(PublishError::UndeclaredFormat | PublishError::StageUnavailable(_))
+            );
+            assert!(is_withheld, "name={name} result={result:?}");
         }
-        let mut events = network.hosts[0].events.iter();
-        assert_eq!(
-            events.any(|it| matches!(it, HostEvent::KeyframeRequested { .. })),
-            !expected[0]
-        );
-    }
-}
-
-/// Connects between two keyframes to a first incarnation. Returns whether each of `payloads` passes
-/// a mask that starts at the one with `masked_index`.
-fn publish_without_keyframe(payloads: &[Vec<u8>], masked_index: usize) -> Vec<bool> {
-    let mut network = Network::new(2);
-    network.set_route(&[(1, 0, None)]);
-    for (index, payload) in payloads.iter().enumerate() {
-        if index == masked_index {
-            send_edit(&mut network, "h0/camera", 1, EditOperation::Mask(REGION));
-        }
-        let annotations = FrameAnnotations {
-            starts_connection: index == 0,
-            awaits_first_keyframe: true,
-            ..Default::default()
-        };
-        let (now, core) = (network.now, &mut network.hosts[0].core);
-        let metadata = PublishMetadata::default();
-        _ = core.publish_annotated_frame(now, "camera", None, metadata, payload, &annotations);
-        network.advance_time(40);
-    }
-    let sequences = list_sequences_with_payload(&network);
-    (0..payloads.len() as u64).map(|sequence| sequences.contains(&sequence)).collect()
-}
-
-#[test]
-fn a_first_incarnation_withholds_masked_inter_frames_before_a_keyframe() {
-    let vp8_frame = [VIDEO_FORMATS[5].2, &build_random_bytes(2000)].concat();
-    let others = VIDEO_FORMATS.iter().filter(|(name, ..)| *name != "VP8");
-    for payload in others.map(|(_, _, dependent)| dependent.to_vec()).chain([vp8_frame]) {
-        let payloads = vec![payload; 3];
-        assert_eq!(publish_without_keyframe(&payloads, 0), [false; 3], "payloads={payloads:?}");
-    }
-}
-
-#[test]
-fn a_first_inter_frame_that_resembles_padding_exempts_no_later_one() {
-    let bodies = [vec![0; 2000], build_random_bytes(2000), vec![0; 2000]];
-    let payloads = bodies.map(|body| [VIDEO_FORMATS[5].2, &body].concat());
-    assert_eq!(publish_without_keyframe(&payloads, 0), [true, false, false]);
-}
-
-#[test]
-fn real_inter_frames_pass_only_until_a_mask() {
-    for options in [
-        "libvpx",
-        "libvpx -deadline realtime -error-resilient 1",
-        "libvpx-vp9",
-        "libvpx-vp9 -deadline realtime -error-resilient 1",
-        "libvpx-vp9 -pix_fmt yuv444p",
-    ] {
-        let command = format!("-v error -f lavfi -i testsrc2=64x48 -frames 40 -c:v {options}");
-        let output = std::process::Command::new("ffmpeg")
-            .args(command.split(' ').chain(["-f", "ivf", "-"]))
-            .output()
-            .expect("the test needs ffmpeg");
-        assert!(output.status.success(), "options={options} output={output:?}");
-        let (mut frames, mut blocks, mut rest) = (Vec::new(), Vec::new(), &output.stdout[32..]);
-        while let Some((header, tail)) = rest.split_first_chunk::<12>() {
-            let frame;
-            (frame, rest) = tail.split_at(u16::from_le_bytes([header[0], header[1]]).into());
-            frames.push(frame.to_vec());
-            blocks.push([header, frame].concat());
-        }
-        let expected = Vec::from_iter((0..39).map(|index| index < 20));
-        for payloads in [frames, blocks] {
-            assert_eq!(publish_without_keyframe(&payloads[1..], 20), expected, "options={options}");
-        }
-    }
-}
-
-#[test]
-fn random_filler_passes_a_mask_without_any_keyframe() {
-    let random = build_random_bytes(100 * 2000);
-    let headers: [fn(u64) -> Vec<u8>; 4] = [
-        |index| index.to_le_bytes().into(),
-        |index| index.to_be_bytes().into(),
-        |index| format!(r#"{{"sequence": {index}}}"#).into(),
-        |_| Vec::new(),
-    ];
-    for build_header in headers {
-        let fillers = (0..).zip(random.chunks(2000));
-        let payloads = fillers.map(|(index, filler)| [&build_header(index), filler].concat());
-        assert_eq!(publish_without_keyframe(&Vec::from_iter(payloads), 0), [true; 100]);
     }
 }

@@ -71,7 +71,8 @@ struct Scenario {
     picture_index: u64,
     /// Each stage, with its latest input.
     stages: BTreeMap<StreamId, (StageModel, Option<Tag>)>,
-    stage_output_counts: [u16; 2],
+    /// For the source, the rendition that is derived from it, and the rendition's own stage.
+    stage_output_counts: [u16; 3],
     /// By subscriber.
     renditions: [Option<u8>; 2],
 }
@@ -107,7 +108,7 @@ impl Scenario {
             encoders,
             picture_index: 0,
             stages: BTreeMap::new(),
-            stage_output_counts: [0; 2],
+            stage_output_counts: [0; 3],
             renditions: [Some(0), Some(1)],
         }
     }
@@ -182,8 +183,9 @@ impl Scenario {
             }
             let mut result = stage.process_job(*job, self.reorder_depth);
             for picture in result.iter_mut().flatten() {
-                let count = &mut self.stage_output_counts[usize::from(picture.rendition)];
-                let producer = FIRST_STAGE_PRODUCER + picture.rendition;
+                let output_index = picture.rendition + input.rendition;
+                let count = &mut self.stage_output_counts[usize::from(output_index)];
+                let producer = FIRST_STAGE_PRODUCER + output_index;
                 picture.payload = Tag { producer, index: *count }.encode().into();
                 *count += 1;
             }

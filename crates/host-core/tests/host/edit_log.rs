@@ -31,6 +31,8 @@ impl Show {
             track: "h0/camera".into(),
             priority: 0,
             standby: false,
+            quality: Default::default(),
+            bus: Default::default(),
         };
         for index in 0..4 {
             let operations = (1..4).map(subscribe).collect();
@@ -149,7 +151,8 @@ fn ten_thousand_distant_edits_send_nothing_and_sixty_a_second_send_only_their_ch
     show.move_mask(300);
     unedited.network.publish_frames(300);
     let bytes_per_edit = (show.get_published_bytes() - unedited.get_published_bytes()) / 600;
-    assert!(bytes_per_edit < 100, "bytes_per_edit={bytes_per_edit}");
+    // Two edits share the 96 bytes of a head's digest and signature.
+    assert!(bytes_per_edit < 100 + 48, "bytes_per_edit={bytes_per_edit}");
     show.network.assert_all_delivered(&[1, 2]);
     show.assert_exact_edits();
 }

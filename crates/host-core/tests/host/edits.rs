@@ -1,4 +1,4 @@
-use trackmesh_host_core::{FrameAnnotations, HostEvent, PublishError};
+use trackmesh_host_core::{HostEvent, PublishError};
 use trackmesh_protocol::control::{
     DirectorMessage, EditQuery, HostReport, HostSnapshot, SessionUpdate,
 };
@@ -9,6 +9,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::network::Network;
+use crate::subscriptions::{build_subscription, change_manifest};
 
 fn start_chain() -> Network {
     let mut network = Network::new(3);
@@ -31,10 +32,11 @@ pub fn build_edit(
             .map(|lead_us| SessionTimestamp(network.get_timestamp().0.strict_add_signed(lead_us))),
         operation,
         verdict: Verdict::Pending,
+        min_target: None,
     }
 }
 
-fn decide_edit(network: &mut Network, edit: Edit) -> Verdict {
+pub fn decide_edit(network: &mut Network, edit: Edit) -> Verdict {
     network.hosts[0].reports.clear();
     network.send_update(0, SessionUpdate::EditChanged(edit));
     find_verdict(network, 0, edit.id)
@@ -187,29 +189,11 @@ fn a_renewed_publisher_keeps_its_links_and_withholds_frames_until_its_edit_is_se
 }
 
 #[test]
-fn a_new_incarnation_withholds_frames_that_are_older_than_the_clears_it_knows() {
-    for (incarnation, delay_s, is_published) in [(1, 12, true), (2, 10, true), (2, 12, false)] {
-        let mut network = Network::new(1);
-        network.hosts[0] = network.start_host(0, incarnation, Vec::new());
-        network.advance_time(1_000);
-        let added_delay = std::time::Duration::from_secs(delay_s);
-        let annotations = FrameAnnotations { added_delay, ..Default::default() };
-        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
-        let (now, core) = (network.now, &mut network.hosts[0].core);
-        let result =
-            core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
-        assert_eq!(result.is_ok(), is_published, "incarnation={incarnation} delay_s={delay_s}");
-    }
-}
-
-#[test]
 fn a_restarted_publisher_refuses_a_target_that_its_previous_process_had_passed() {
     let mut network = start_chain();
-    let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 + 5_000_000));
-    let metadata = PublishMetadata { keyframe: true, timestamp_us };
-    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[1]).unwrap();
+    network.send_leading_frame();
     network.advance_time(100);
-    let [passed, future] = [(1, 4_000_000), (2, 6_000_000)].map(|(id, lead_us)| Edit {
+    let [passed, future] = [(1, 350_000), (2, 1_000_000)].map(|(id, lead_us)| Edit {
         incarnation: Incarnation(2),
         ..build_edit(&network, id, Some(lead_us), EditOperation::Blank)
     });
@@ -296,7 +280,15 @@ fn each_edit_of_a_removed_track_has_a_decision_until_its_verdict_is_committed() 
 fn an_idle_track_loses_an_edit_that_ended_while_its_publisher_was_down() {
     let mut network = start_chain();
     let (host, track) = ("h1".into(), "h0/camera".into());
-    let operations = [Operation::Subscribe { host, track, priority: 0, standby: false }].into();
+    let operations = [Operation::Subscribe {
+        host,
+        track,
+        priority: 0,
+        standby: false,
+        quality: Default::default(),
+        bus: Default::default(),
+    }]
+    .into();
     network.send_update(1, SessionUpdate::ManifestChanged { version: 2, operations });
     let edit = build_edit(&network, 1, None, EditOperation::Blank);
     decide_edit(&mut network, edit);
@@ -323,7 +315,7 @@ fn a_next_frame_edit_of_an_idle_track_gets_a_recent_target() {
 #[test]
 fn a_timestamp_far_ahead_exposes_no_frame_after_a_next_frame_blank() {
     // The lead of one frame, and that of all later ones.
-    for (lead_us, steady_lead_us) in [(0, 0), (1_000_000, 0), (9_900_000, 0), (9_900_000, 100_000)]
+    for (lead_us, steady_lead_us) in [(0, 0), (1_000_000, 0), (2_000_000, 0), (2_000_000, 100_000)]
     {
         let mut network = Network::new(2);
         network.set_route(&[(1, 0, None)]);
@@ -345,12 +337,12 @@ fn a_timestamp_far_ahead_exposes_no_frame_after_a_next_frame_blank() {
 fn a_next_frame_blank_withholds_no_b_frame_of_an_encoder_that_leads() {
     let mut network = Network::new(2);
     network.set_route(&[(1, 0, None)]);
-    assert!(publish_with_lead(&mut network, 2_100_000, b"P"));
+    assert!(publish_with_lead(&mut network, 2_000_000, b"P"));
     let blank = build_edit(&network, 1, None, EditOperation::Blank);
     network.send_update(0, SessionUpdate::EditChanged(blank));
     for _ in 0..5 {
         network.advance_time(33);
-        assert!(publish_with_lead(&mut network, 2_000_000, b"B"));
+        assert!(publish_with_lead(&mut network, 1_900_000, b"B"));
     }
 }
 
@@ -427,18 +419,48 @@ fn a_next_frame_blank_withholds_slow_b_frames_only_after_a_p_frame_before_its_ta
 }
 
 #[test]
-fn default_timestamps_follow_those_of_a_previous_process_that_was_ahead() {
-    let is_resumed = |lead_us| {
-        let mut network = start_chain();
-        assert!(publish_with_lead(&mut network, lead_us, b"first"));
-        network.advance_time(100);
-        network.hosts[0] = network.start_host(0, 2, Vec::new());
+fn no_reader_gets_a_frame_before_its_timestamp() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    assert!(!publish_with_lead(&mut network, 2_010_000, b"refused"));
+    for lead_ms in [5, 37, 1990] {
+        network.hosts[0].core.set_local_readers(true);
+        assert!(publish_with_lead(&mut network, lead_ms * 1000, b"held"));
+        let is_published = |event: &mut HostEvent| matches!(event, HostEvent::FramePublished(_));
+        for (elapsed_ms, expected_count) in [(lead_ms - 2, 0), (3, 1)] {
+            network.advance_time(elapsed_ms);
+            let count = network.hosts[0].events.extract_if(.., is_published).count();
+            assert_eq!((count, network.hosts[1].frames.len()), (expected_count, 0));
+        }
+        network.advance_time(25);
+        assert_eq!(std::mem::take(&mut network.hosts[1].frames).len(), 1, "lead_ms={lead_ms}");
+    }
+}
+
+#[test]
+fn a_frame_that_leads_its_successors_delays_none_beyond_its_deadline() {
+    // It leaves at once, after a wait, or never.
+    for (lead_us, expected) in [(500_000, &[0, 1][..]), (800_000, &[0, 1]), (1_500_000, &[1])] {
+        let mut network = Network::new(2);
         network.set_route(&[(1, 0, None)]);
-        network.publish_frames(90);
-        network.hosts[1].frames.last().unwrap().metadata.incarnation == Incarnation(2)
-    };
-    assert!(is_resumed(0));
-    assert!(is_resumed(5_000_000), "the restarted publisher is skipped");
+        assert!(publish_with_lead(&mut network, lead_us, b"P"));
+        assert!(publish_with_lead(&mut network, 0, b"B"));
+        network.advance_time(250);
+        assert_eq!(network.hosts[1].frames.is_empty(), lead_us == 800_000);
+        network.advance_time(2000);
+        assert_eq!(network.get_sequences(1), expected, "lead_us={lead_us}");
+    }
+}
+
+#[test]
+fn a_restarted_publisher_resumes_after_a_previous_process_that_was_ahead() {
+    let mut network = start_chain();
+    network.send_leading_frame();
+    network.advance_time(100);
+    network.hosts[0] = network.start_host(0, 2, Vec::new());
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(30);
+    assert_eq!(network.hosts[1].frames.last().unwrap().metadata.incarnation, Incarnation(2));
 }
 
 #[test]
@@ -473,8 +495,7 @@ fn a_default_timestamp_that_follows_a_lead_passes_no_scheduled_clear() {
 #[test]
 fn a_restarted_subscriber_gets_no_timestamp_below_those_of_the_previous_publisher() {
     let mut network = start_chain();
-    let sent_through = SessionTimestamp(network.get_timestamp().0 + 5_000_000);
-    assert!(publish_with_lead(&mut network, 5_000_000, b"first"));
+    let sent_through = network.send_leading_frame();
     network.advance_time(100);
     network.hosts[0] = network.start_host(0, 2, Vec::new());
     // This subscriber has no earlier frame, as after its own restart.
@@ -496,7 +517,8 @@ fn a_next_frame_clear_of_a_stalled_track_does_not_precede_its_request() {
     network.advance_time(1_000);
     let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 - 300_000));
     let clear = build_edit(&network, 2, None, EditOperation::Clear { edit_id: blank.id });
-    network.send_update(0, SessionUpdate::EditChanged(clear));
+    let min_target = Some(network.get_timestamp());
+    network.send_update(0, SessionUpdate::EditChanged(Edit { min_target, ..clear }));
     let metadata = PublishMetadata { keyframe: true, timestamp_us };
     network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[1]).unwrap();
     network.advance_time(50);
@@ -506,27 +528,26 @@ fn a_next_frame_clear_of_a_stalled_track_does_not_precede_its_request() {
 }
 
 #[test]
-#[should_panic(expected = "the clear precedes its request: pause_ms=1800")]
-fn known_issue_a_next_frame_clear_starts_at_the_beginning_of_a_pause() {
-    for pause_ms in [0, 1_800] {
-        let mut network = start_chain();
-        let blank = build_edit(&network, 1, None, EditOperation::Blank);
-        network.send_update(0, SessionUpdate::EditChanged(blank));
-        network.advance_time(2_000);
-        network.hosts[0].is_paused = true;
-        network.advance_time(pause_ms);
-        network.hosts[0].is_paused = false;
-        let clear = build_edit(&network, 2, None, EditOperation::Clear { edit_id: blank.id });
-        network.send_update(0, SessionUpdate::EditChanged(clear));
-        network.advance_time(1_500);
-        // The frame was captured 500 ms before the request.
-        let added_delay = std::time::Duration::from_secs(2);
-        let annotations =
-            trackmesh_host_core::FrameAnnotations { added_delay, ..Default::default() };
-        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
-        let (now, core) = (network.now, &mut network.hosts[0].core);
-        let result =
-            core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations);
-        assert!(result.is_err(), "the clear precedes its request: pause_ms={pause_ms}");
+fn each_edit_of_any_length_is_reported_while_its_track_sends_no_frame() {
+    let mut network = start_chain();
+    change_manifest(&mut network, &[0, 1], [build_subscription(1)]);
+    // The last one is canceled at its target.
+    for (id, duration_us) in (1..).step_by(2).zip([33_000; 12].into_iter().chain([1, 0])) {
+        let clear = EditOperation::Clear { edit_id: EditId(id) };
+        for edit in [
+            build_edit(&network, id, Some(100_000), EditOperation::Blank),
+            build_edit(&network, id + 1, Some(100_000 + duration_us), clear),
+        ] {
+            network.send_update(0, SessionUpdate::EditChanged(edit));
+        }
+        network.advance_time(307);
+    }
+    for host in &network.hosts[..2] {
+        let reports = host.events.iter().filter_map(|event| match event {
+            HostEvent::EditsChanged(track) => Some(track.edits.first().map(|edit| edit.id.0)),
+            _ => None,
+        });
+        let expected = (1..=25).step_by(2).flat_map(|id| [Some(id), None]);
+        assert_eq!(Vec::from_iter(reports), Vec::from_iter(expected));
     }
 }

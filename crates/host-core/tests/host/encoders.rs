@@ -9,7 +9,7 @@ use trackmesh_protocol::operation::Operation;
 use crate::network::Network;
 use crate::subscriptions::change_manifest;
 
-fn get_last_measurement(network: &Network) -> &HostMeasurement {
+pub fn get_last_measurement(network: &Network) -> &HostMeasurement {
     let measurement = network.hosts[0].reports.iter().rev().find_map(|report| match report {
         HostReport::Measurement(measurement) => Some(measurement),
         _ => None,

@@ -272,6 +272,7 @@ fn a_later_route_does_not_leave_a_subscriber_between_two_renditions() {
 #[test]
 fn replacing_a_rendition_flags_a_gap() {
     let mut network = Network::new(2);
+    network.route_manifest_version = 2;
     let routes = vec![network.build_route(1, &[(1, 0, None)])];
     network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
     network.publish_frame(Some("low"), true, &[0]).unwrap();
@@ -290,12 +291,10 @@ fn replacing_a_rendition_flags_a_gap() {
 
 #[test]
 fn timestamps_increase_when_the_publisher_and_the_subscriber_both_restart() {
-    for (idle_ms, frame_count) in [(1000, 45), (0, 75)] {
+    for (idle_ms, frame_count) in [(200, 45), (0, 75)] {
         let mut network = Network::new(3);
         network.set_route(&[(1, 0, None), (2, 0, None)]);
-        let old_timestamp = SessionTimestamp(network.get_timestamp().0 + 2_000_000);
-        let metadata = PublishMetadata { keyframe: true, timestamp_us: Some(old_timestamp) };
-        network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[0]).unwrap();
+        let old_timestamp = network.send_leading_frame();
         network.advance_time(100);
         for index in [0, 1] {
             network.hosts[index] = network.start_host(index, 2, Vec::new());
@@ -392,4 +391,21 @@ fn another_subscriber_does_not_end_the_wait_of_an_upgrade() {
 #[test]
 fn a_subscriber_returns_to_a_rendition_that_it_never_left() {
     assert_no_gap_after_deltas(&[(0, &[(1, &[1])]), (5, &[(0, &[1])]), (40, &[(0, &[])])]);
+}
+
+#[test]
+fn a_subscriber_requests_a_keyframe_while_it_still_waits_for_the_end_of_an_outage() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(60);
+    network.isolate_hosts(&[1]);
+    network.publish_frames(5);
+    network.advance_time(400);
+    network.isolate_hosts(&[]);
+    network.advance_time(100);
+    network.hosts[0].events.clear();
+    network.publish_frames(6);
+    let is_request = |event: &HostEvent| matches!(event, HostEvent::KeyframeRequested { .. });
+    assert!(network.hosts[0].events.iter().any(is_request));
+    assert_eq!(network.get_sequences(1).last(), Some(&59));
 }

@@ -1,16 +1,26 @@
 //! Several host cores on a virtual network, with the test in the director's role.
 
+mod breaks;
+mod buses;
 mod codecs;
 mod continuity;
 mod dormant;
+mod early_frames;
 mod edit_log;
 mod edits;
 mod encoders;
+mod forgery;
 mod forwarding;
+mod idle_links;
+mod incidents;
+mod input_delay;
+mod key_changes;
 mod messages;
+mod modified_relay;
 mod network;
 mod offload;
 mod parity;
+mod pool;
 mod proxy;
 mod reconnect_policy;
 mod rejoin;
@@ -20,4 +30,7 @@ mod scheduling;
 mod session;
 mod stage;
 mod subscriptions;
+mod switches;
+mod traffic;
 mod uplink_limit;
+mod voices;

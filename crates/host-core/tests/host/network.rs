@@ -11,6 +11,7 @@ use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::*;
 use trackmesh_protocol::keys::{PrivateKey, Secret};
+use trackmesh_protocol::limits::MAX_SENT_FRAME_LEAD;
 use trackmesh_protocol::manifest::{HostRole, Manifest, Rendition, TrackKind};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::proxy::Envelope;
@@ -46,14 +47,19 @@ pub struct Network {
     pub drop_rule: DropRule,
     pub published_count: u64,
     pub revision: u64,
+    /// That of new routes. A publisher with a later manifest gives keys only to its subscriptions.
+    pub route_manifest_version: u64,
+    /// Whether `publish_frame` declares its payloads opaque.
+    pub is_opaque: bool,
     /// Whether a delivered frame whose timestamp is over 400 ms old fails the test.
     pub verifies_timestamps: bool,
     uplink_limit_bps: u64,
-    link_delay: Duration,
-    in_flight: VecDeque<(MonotonicTime, usize, usize, Vec<u8>)>,
+    pub link_delay: Duration,
+    /// The arrival time, source and destination of each datagram, in order of arrival.
+    pub in_flight: VecDeque<(MonotonicTime, usize, usize, Vec<u8>)>,
 }
 
-fn get_address(index: usize) -> SocketAddr {
+pub fn get_address(index: usize) -> SocketAddr {
     SocketAddr::from(([127, 0, 0, 1], 1000 + index as u16))
 }
 
@@ -91,6 +97,8 @@ impl Network {
             drop_rule: Box::new(|_, _, _| false),
             published_count: 0,
             revision: 1,
+            route_manifest_version: 1,
+            is_opaque: true,
             verifies_timestamps: true,
             uplink_limit_bps,
             link_delay,
@@ -109,7 +117,7 @@ impl Network {
             private_key: get_key(index),
             instance: InstanceId(0),
             addresses: vec![get_address(index)],
-            uplink_limit_bps: self.uplink_limit_bps,
+            uplink_limit_bps: Some(self.uplink_limit_bps),
             seed: [index as u8 + 32 * incarnation as u8; 32],
             process_history: Default::default(),
             trace: false,
@@ -190,7 +198,7 @@ impl Network {
         Arc::new(Route {
             id: RouteId(self.revision as u32),
             stream: StreamId { track: self.get_track_id(), rendition },
-            manifest_version: 1,
+            manifest_version: self.route_manifest_version,
             track_name: "h0/camera".into(),
             kind: TrackKind::Video,
             bitrate_bps: 1_500_000,
@@ -225,13 +233,22 @@ impl Network {
         keyframe: bool,
         payload: &[u8],
     ) -> Result<PublishReceipt, PublishError> {
-        self.hosts[0].core.publish_frame(
-            self.now,
-            "camera",
-            rendition,
-            PublishMetadata { keyframe, timestamp_us: None },
-            payload,
-        )
+        let metadata = PublishMetadata { keyframe, timestamp_us: None };
+        let annotations = FrameAnnotations { is_opaque: self.is_opaque, ..Default::default() };
+        let core = &mut self.hosts[0].core;
+        core.publish_annotated_frame(self.now, "camera", rendition, metadata, payload, &annotations)
+    }
+
+    /// Publishes a frame that leaves as long before its timestamp as any can, because one that is due
+    /// follows it. Returns that timestamp.
+    pub fn send_leading_frame(&mut self) -> SessionTimestamp {
+        let timestamp =
+            SessionTimestamp(self.get_timestamp().0 + MAX_SENT_FRAME_LEAD.as_micros() as u64);
+        for timestamp_us in [Some(timestamp), Some(self.get_timestamp())] {
+            let metadata = PublishMetadata { keyframe: true, timestamp_us };
+            self.hosts[0].core.publish_frame(self.now, "camera", None, metadata, &[1]).unwrap();
+        }
+        timestamp
     }
 
     /// Publishes at 30 frames a second. Each payload repeats its frame's index.

@@ -3,6 +3,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::network::Network;
+use crate::traffic::MediaLog;
 
 /// Host 0 supplies host 1, which supplies host 2.
 fn start_chain(link_delay_ms: u64) -> Network {
@@ -50,18 +51,21 @@ fn a_longer_burst_is_retransmitted() {
     assert!((280..330).contains(&delay_ms), "delay_ms={delay_ms}");
 }
 
-/// On a lossless link, the repeated last fragment is the only duplicate.
 #[test]
-fn parity_is_sent_only_on_long_links_and_after_a_much_smaller_frame() {
-    for (link_delay_ms, expected_count) in [(20, 0), (70, 1)] {
+fn only_a_keyframe_after_a_much_smaller_frame_on_a_long_link_costs_extra_bytes() {
+    let measure_keyframe_bytes = |link_delay_ms| {
         let mut network = start_chain(link_delay_ms);
-        for _ in 0..3 {
+        let media = MediaLog::start(&mut network);
+        [(); 3].map(|()| {
+            media.clear();
             network.publish_frame(None, true, &[0; 42_000]).unwrap();
             network.advance_time(33);
-        }
-        network.advance_time(400);
-        assert_eq!(network.get_counters(1).duplicate_fragments, expected_count);
-    }
+            media.count_received_bytes(1)
+        })
+    };
+    let [short, long] = [20, 70].map(measure_keyframe_bytes);
+    let has_extra_bytes = [short, long].map(|counts| counts.map(|count| count > 44_500));
+    assert_eq!(has_extra_bytes, [[false; 3], [true, false, false]], "{short:?} {long:?}");
 }
 
 /// The two hops take 100 ms, and so does each retransmission.

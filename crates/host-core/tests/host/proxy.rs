@@ -23,7 +23,14 @@ fn create_subscription() -> SessionUpdate {
             bitrate_bps: 64_000,
             renditions: Vec::new(),
         },
-        Operation::Subscribe { host: "h2".into(), track, priority: 0, standby: false },
+        Operation::Subscribe {
+            host: "h2".into(),
+            track,
+            priority: 0,
+            standby: false,
+            quality: Default::default(),
+            bus: Default::default(),
+        },
     ]);
     SessionUpdate::ManifestChanged { version: 2, operations }
 }

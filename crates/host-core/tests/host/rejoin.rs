@@ -14,7 +14,7 @@ fn send_message(network: &mut Network, message: DirectorMessage) {
 }
 
 /// Ends the incarnation of host 0, and returns its next `Hello`.
-fn expire_host(network: &mut Network) -> Box<Hello> {
+pub fn expire_host(network: &mut Network) -> Box<Hello> {
     send_message(network, DirectorMessage::Rejected(Rejection::Expired));
     let core = &mut network.hosts[0].core;
     core.handle_director_connected(network.now, Duration::ZERO);
@@ -37,6 +37,7 @@ fn get_version(network: &Network) -> u64 {
 fn create_edit(network: &Network, id: u64, operation: EditOperation, lead_us: u64) -> Edit {
     let target = SessionTimestamp(network.get_timestamp().0 + lead_us);
     Edit {
+        min_target: None,
         id: EditId(id),
         track: network.get_track_id(),
         incarnation: Incarnation(1),
@@ -159,33 +160,13 @@ fn a_host_reports_its_exit_after_the_rejection_of_its_hello() {
 }
 
 #[test]
-fn a_host_retains_that_another_process_may_have_run_at_its_join() {
-    let mut network = Network::new(1);
-    assert!(!expire_host(&mut network).retained.unwrap().has_running_predecessor);
-    let (host, timestamp) = (network.get_host_id(0), network.get_timestamp());
-    send_message(
-        &mut network,
-        DirectorMessage::Welcome { host, incarnation: Incarnation(2), timestamp },
-    );
-    let manifest = network.manifest.clone();
-    let snapshot = HostSnapshot { manifest, has_running_predecessor: true, ..Default::default() };
-    send_message(&mut network, DirectorMessage::Snapshot(snapshot.into()));
-    assert!(expire_host(&mut network).retained.unwrap().has_running_predecessor);
-}
-
-#[test]
 fn a_subscriber_that_joins_again_delivers_no_earlier_timestamp_of_a_restarted_publisher() {
     let mut network = Network::new(2);
     network.set_route(&[(1, 0, None)]);
     network.advance_time(100);
-    let timestamp = SessionTimestamp(network.get_timestamp().0 + 900_000);
-    let metadata = trackmesh_protocol::frame::PublishMetadata {
-        keyframe: true,
-        timestamp_us: Some(timestamp),
-    };
-    network.hosts[0].core.publish_frame(network.now, "camera", None, metadata, &[0; 100]).unwrap();
+    let sent_through = network.send_leading_frame();
     network.advance_time(100);
-    assert_eq!(network.hosts[1].frames.len(), 1);
+    assert_eq!(std::mem::take(&mut network.hosts[1].frames).len(), 2);
 
     let mut peers = network.list_peers();
     peers.values_mut().for_each(|peer| peer.incarnation = Incarnation(2));
@@ -205,7 +186,7 @@ fn a_subscriber_that_joins_again_delivers_no_earlier_timestamp_of_a_restarted_pu
         trackmesh_protocol::control::SessionUpdate::PeerChanged { host, peer, ended_incarnation },
     );
     network.set_route(&[(1, 0, None)]);
-    network.advance_time(450);
+    network.advance_time(50);
     for _ in 0..20 {
         network.publish_frame(None, true, &[0; 100]).unwrap();
         network.advance_time(100);
@@ -213,4 +194,5 @@ fn a_subscriber_that_joins_again_delivers_no_earlier_timestamp_of_a_restarted_pu
     let frames = network.hosts[1].frames.iter();
     let timestamps = Vec::from_iter(frames.map(|frame| frame.metadata.timestamp_us));
     assert!(timestamps.len() > 5 && timestamps.is_sorted(), "timestamps={timestamps:?}");
+    assert!(timestamps[0] > sent_through);
 }

@@ -22,6 +22,7 @@ fn create_renewal(network: &Network) -> Renewal {
         tracks: vec![network.get_track_id()],
         edits: Vec::new(),
         routes: Vec::new(),
+        public_keys: Default::default(),
         start_ids: Vec::new(),
         snapshot: None,
     }
@@ -39,6 +40,7 @@ fn pass_renewal(network: &mut Network, revision: u64, renewal: &Renewal) {
 fn the_blank_in_a_renewal_applies_to_a_track_of_which_the_publisher_learns_later() {
     for is_snapshot in [true, false] {
         let mut network = Network::new(2);
+        network.route_manifest_version = 2;
         let operations = [Operation::AddTrack {
             track: "h0/screen".into(),
             kind: TrackKind::Video,
@@ -95,42 +97,4 @@ fn a_publisher_ignores_a_renewal_from_a_history_that_lacks_its_checkpoint() {
         let actual = frames.map(|frame| (frame.metadata.incarnation.0, frame.payload.len()));
         assert_eq!(Vec::from_iter(actual), [(if is_rollback { 1 } else { 2 }, 0); 3]);
     }
-}
-
-/// Renews a host without edits after `pause_ms`. Returns whether it then publishes a frame that is 15 s late.
-fn is_late_frame_published(pause_ms: u64) -> bool {
-    let mut network = Network::new(2);
-    network.advance_time(2_000);
-    network.hosts[0].is_paused = true;
-    network.advance_time(pause_ms);
-    network.hosts[0].is_paused = false;
-    let snapshot = HostSnapshot {
-        revision: 10,
-        manifest: network.manifest.clone(),
-        peers: network.list_peers(),
-        ended_incarnations: [(network.get_host_id(0), Incarnation(1))].into(),
-        ..HostSnapshot::default()
-    };
-    let message = DirectorMessage::Snapshot(snapshot.into());
-    network.hosts[0].core.handle_director_message(network.now, message);
-    network.advance_time(1_500);
-    // A snapshot omits a `clear` that is as old as this frame.
-    let added_delay = std::time::Duration::from_secs(15);
-    let annotations = trackmesh_host_core::FrameAnnotations { added_delay, ..Default::default() };
-    let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
-    let (now, core) = (network.now, &mut network.hosts[0].core);
-    core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations).is_ok()
-}
-
-#[test]
-#[should_panic(expected = "the pause changes which frames are withheld")]
-fn known_issue_a_renewal_after_a_pause_forgets_an_unlisted_clear() {
-    let [without_pause, with_pause] = [0, 11_000].map(is_late_frame_published);
-    assert!(without_pause || !with_pause, "the pause changes which frames are withheld");
-}
-
-#[test]
-#[should_panic(expected = "a track without edits is withheld")]
-fn known_issue_a_renewal_withholds_a_late_track_without_edits() {
-    assert!(is_late_frame_published(0), "a track without edits is withheld");
 }

@@ -6,8 +6,9 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
 
-use crate::network::Network;
+use crate::network::{Network, PAYLOAD_BYTES};
 use crate::subscriptions::build_subscription;
+use crate::traffic::MediaLog;
 
 /// Host 2 relays to hosts 3 and 4, and host 3 to host 5. Host 4's backup is its sibling.
 fn start_tree() -> Network {
@@ -27,9 +28,10 @@ fn start_tree() -> Network {
 fn a_silent_relay_costs_no_frame_and_grandchildren_stay() {
     let mut network = start_tree();
     network.isolate_hosts(&[2]);
+    let media = MediaLog::start(&mut network);
     network.publish_frames(90);
     network.assert_all_delivered(&[1, 3, 4, 5]);
-    assert_eq!(network.get_counters(5).repair_requests, 0);
+    assert_eq!(media.list_senders(5), [3]);
 }
 
 /// Host 2's own probe and request would deliver the first frame after 160 ms.
@@ -136,11 +138,13 @@ fn a_false_suspicion_costs_no_frame_and_the_lease_ends() {
     network.isolate_hosts(&[2]);
     network.publish_frames(6);
     network.isolate_hosts(&[]);
+    let media = MediaLog::start(&mut network);
     network.publish_frames(60);
-    let counters = network.get_counters(3);
-    assert!(counters.repair_requests > 0);
+    assert_eq!(media.list_senders(3), [1, 2]);
+    media.clear();
     network.publish_frames(30);
-    assert_eq!(network.get_counters(3).duplicate_fragments, counters.duplicate_fragments);
+    assert_eq!(media.list_senders(3), [2]);
+    assert!(media.count_received_bytes(3) <= 30 * (PAYLOAD_BYTES + 300));
     network.assert_all_delivered(&[1, 3, 4, 5]);
 }
 
@@ -163,8 +167,10 @@ fn a_full_backup_declines_and_keeps_its_own_children() {
     network.set_route(&[(1, 0, None), (2, 0, None), (3, 1, None), (4, 1, None), (5, 2, Some(1))]);
     network.publish_frames(30);
     network.isolate_hosts(&[2]);
+    let media = MediaLog::start(&mut network);
     network.publish_frames(60);
-    assert!(network.get_counters(1).declined_outputs > 0);
+    let frame_count = media.count_link_bytes(1, 5) / PAYLOAD_BYTES;
+    assert!(frame_count <= 8, "frame_count={frame_count}");
     network.assert_all_delivered(&[1, 3, 4, 5]);
 }
 
@@ -207,14 +213,15 @@ fn the_lease_of_a_stream_with_five_frames_a_second_ends() {
     network.publish_frames(6);
     network.advance_time(500);
     network.isolate_hosts(&[]);
-    let mut duplicate_counts = Vec::new();
-    for _ in 0..20 {
-        network.publish_frames(1);
-        network.advance_time(167);
-        duplicate_counts.push(network.get_counters(3).duplicate_fragments);
+    let media = MediaLog::start(&mut network);
+    for (frame_count, expected_senders) in [(11, &[1, 2][..]), (9, &[2])] {
+        media.clear();
+        for _ in 0..frame_count {
+            network.publish_frames(1);
+            network.advance_time(167);
+        }
+        assert_eq!(media.list_senders(3), expected_senders);
     }
-    assert!(duplicate_counts[0] < duplicate_counts[10], "duplicate_counts={duplicate_counts:?}");
-    assert_eq!(duplicate_counts[10], duplicate_counts[19]);
     network.assert_all_delivered(&[1, 3, 4, 5]);
 }
 
@@ -232,6 +239,8 @@ fn an_unplanned_audio_lease_displaces_no_planned_video() {
         track: track.into(),
         priority: 0,
         standby: false,
+        quality: Default::default(),
+        bus: Default::default(),
     };
     let subscriptions = [[1, 2, 3].map(subscribe_audio), [1, 3, 4].map(build_subscription)];
     let operations = [operation].into_iter().chain(subscriptions.concat()).collect();
@@ -248,9 +257,11 @@ fn an_unplanned_audio_lease_displaces_no_planned_video() {
         SessionUpdate::RoutesChanged { routes: vec![audio_route.into()], removed: Vec::new() },
     );
     network.set_route(&[(1, 0, None), (3, 1, None), (4, 1, None)]);
+    let media = MediaLog::default();
     for frame in 0..90 {
         if frame == 30 {
             network.drop_rule = Box::new(|source, destination, _| (source, destination) == (0, 2));
+            media.resume(&mut network);
         }
         let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
         network.hosts[0]
@@ -260,7 +271,7 @@ fn an_unplanned_audio_lease_displaces_no_planned_video() {
         network.publish_frames(1);
     }
     network.assert_all_delivered(&[4]);
-    assert_eq!(network.get_counters(4).repair_requests, 0);
+    assert_eq!(media.list_senders(4), [1]);
     assert_eq!(network.get_sequences(2), Vec::from_iter(0..90));
 }
 
@@ -337,15 +348,19 @@ fn backfills_delay_the_planned_copies_of_a_full_uplink_only_briefly() {
 fn repeated_false_suspicions_do_not_take_the_copy_of_a_working_child() {
     let mut network = Network::with_uplink(3, 2_500_000);
     network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    let media = MediaLog::start(&mut network);
     for _ in 0..4 {
         network.publish_frames(24);
         network.drop_rule = Box::new(|source, destination, _| (source, destination) == (1, 2));
+        media.resume(&mut network);
         network.publish_frames(5);
         network.isolate_hosts(&[]);
+        media.resume(&mut network);
     }
     network.assert_all_delivered(&[1]);
-    assert!(network.get_counters(0).declined_outputs >= 2);
-    assert_eq!(network.get_counters(1).repair_requests, 0);
+    assert_eq!(media.list_senders(1), [0]);
+    let frame_count = media.count_link_bytes(0, 2) / PAYLOAD_BYTES;
+    assert!(frame_count <= 8, "frame_count={frame_count}");
 }
 
 /// Returns the span of each freeze of host `index`, in frames. Misses under 500 ms apart are one freeze.
@@ -433,11 +448,12 @@ fn a_publisher_declines_a_lag_repair_only_while_its_queue_is_long() {
         network.set_route(&[(1, 0, None), (2, 1, None), (3, 2, Some(0))]);
         network.publish_frames(30);
         network.drop_rule = Box::new(|_, destination, length| destination == 2 && length > 200);
+        let media = MediaLog::start(&mut network);
         network.publish_frames(6);
         network.publish_frame(None, true, &vec![0; frame_bytes]).unwrap();
         network.publish_frames(4);
-        assert!(network.get_counters(3).repair_requests > 0, "frame_bytes={frame_bytes}");
-        let has_declined = network.get_counters(0).declined_outputs > 0;
+        // A padded probe is as long as a fragment.
+        let has_declined = media.count_link_bytes(0, 3) < crate::network::PAYLOAD_BYTES / 2;
         assert_eq!(has_declined, expects_decline, "frame_bytes={frame_bytes}");
     }
 }
@@ -517,8 +533,8 @@ fn a_publisher_that_reaches_only_a_deep_subscriber_is_bypassed() {
         }
         network.drop_rule = Box::new(|_, _, _| false);
         network.publish_frames(200);
-        let duplicate_count = network.get_counters(4).duplicate_fragments;
+        let media = MediaLog::start(&mut network);
         network.publish_frames(30);
-        assert_eq!(network.get_counters(4).duplicate_fragments, duplicate_count, "route={route:?}");
+        assert!(media.count_received_bytes(4) <= 30 * (PAYLOAD_BYTES + 300), "route={route:?}");
     }
 }

@@ -126,6 +126,8 @@ fn delivery_follows_the_applied_manifest_although_the_route_is_unchanged() {
         track: track.clone(),
         priority: 0,
         standby: false,
+        quality: Default::default(),
+        bus: Default::default(),
     };
     let operations = [subscribe.clone(), Operation::Unsubscribe { host, track }, subscribe];
     for (operation, version) in operations.into_iter().zip(2..) {
@@ -218,7 +220,11 @@ fn a_private_host_is_absent_unless_it_has_joined() {
     network.send_update(0, SessionUpdate::ManifestChanged { version: 2, operations });
     for incarnation in 1..3 {
         let ended_incarnation = trackmesh_protocol::ids::Incarnation(incarnation - 1);
-        network.send_update(0, SessionUpdate::HiddenPeerChanged { host, ended_incarnation });
+        let public_key = crate::network::get_key(1).derive_public_key();
+        network.send_update(
+            0,
+            SessionUpdate::HiddenPeerChanged { host, public_key, ended_incarnation },
+        );
         assert!(network.hosts[0].core.list_absent_hosts().is_empty());
         let ended_incarnation = trackmesh_protocol::ids::Incarnation(incarnation);
         network.send_update(0, SessionUpdate::PeerChanged { host, peer: None, ended_incarnation });

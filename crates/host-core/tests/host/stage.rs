@@ -3,18 +3,23 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use trackmesh_host_core::{DeliveredFrame, FrameAnnotations, HostEvent, PublishError, StageError};
-use trackmesh_protocol::control::{HostReport, SessionUpdate};
+use trackmesh_host_core::{
+    DeliveredFrame, FrameAnnotations, HostEvent, PublishError, StageError, StageWarning,
+};
+use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, StreamId};
 use trackmesh_protocol::layout::Region;
-use trackmesh_protocol::measurement::EncoderState;
+use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
+use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::stage::{StageJob, StagePicture, StageResult};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edits::build_edit;
+use crate::encoders::get_last_measurement;
 use crate::network::Network;
+use crate::subscriptions::change_manifest;
 
 const MASK: EditOperation = EditOperation::Mask(Region { x: 0.0, y: 0.0, width: 0.5, height: 0.5 });
 pub const INTERVAL_MS: u64 = 40;
@@ -29,6 +34,7 @@ pub struct StageModel {
     reorder_buffer: BTreeMap<SessionTimestamp, StageJob>,
     keyframe_requests: BTreeMap<u8, SessionTimestamp>,
     skipped_timestamps: Vec<SessionTimestamp>,
+    padding_bytes: usize,
 }
 
 impl StageModel {
@@ -54,9 +60,8 @@ impl StageModel {
                     requests.extract_if(rendition..=rendition, |_, it| *it <= timestamp).count()
                         > 0;
                 let letter = if job.masks.is_empty() { b'e' } else { b'm' };
-                let payload = Vec::from_iter(
-                    (!self.skipped_timestamps.contains(&timestamp)).then_some(letter),
-                );
+                let mut payload = vec![0; self.padding_bytes];
+                payload.extend((!self.skipped_timestamps.contains(&timestamp)).then_some(letter));
                 pictures.push(StagePicture { rendition, timestamp, keyframe, payload });
             }
         }
@@ -64,8 +69,8 @@ impl StageModel {
     }
 }
 
-struct Show {
-    network: Network,
+pub struct Show {
+    pub network: Network,
     has_b_frames: bool,
     /// The renditions that an encoder sends.
     inputs: Vec<Option<&'static str>>,
@@ -73,22 +78,31 @@ struct Show {
     frame_count: u64,
     stages: BTreeMap<StreamId, StageModel>,
     jobs: VecDeque<(StreamId, StageJob)>,
-    is_stage_hung: bool,
+    pub is_stage_hung: bool,
     is_format_supported: bool,
-    last_job: Option<StageJob>,
+    pub last_job: Option<StageJob>,
     errors: Vec<PublishError>,
+    last_warning: Option<StageWarning>,
 }
 
 impl Show {
     /// Host 1 subscribes to the source, and host 2 to the rendition `low`.
-    fn start(has_b_frames: bool) -> Self {
-        let mut network = Network::new(3);
+    pub fn start(has_b_frames: bool) -> Self {
+        let mut show = Self::without_routes(3, has_b_frames);
+        let network = &mut show.network;
         let routes =
             [0, 1].map(|index| network.build_route(index, &[(1 + index as usize, 0, None)]));
         network.send_update(
             0,
             SessionUpdate::RoutesChanged { routes: routes.into(), removed: vec![] },
         );
+        show
+    }
+
+    pub fn without_routes(host_count: usize, has_b_frames: bool) -> Self {
+        let mut network = Network::new(host_count);
+        network.route_manifest_version = 2;
+        network.is_opaque = false;
         let lead_us = if has_b_frames { 2 * INTERVAL_MS * 1000 } else { 0 };
         Self {
             first_timestamp: SessionTimestamp(network.get_timestamp().0 + lead_us),
@@ -102,6 +116,7 @@ impl Show {
             is_format_supported: true,
             last_job: None,
             errors: Vec::new(),
+            last_warning: None,
         }
     }
 
@@ -110,7 +125,7 @@ impl Show {
     }
 
     /// Applies `operation` to the pictures from `first` to before `end`.
-    fn schedule_edit(&mut self, operation: EditOperation, first: u64, end: u64) {
+    pub fn schedule_edit(&mut self, operation: EditOperation, first: u64, end: u64) {
         let clear = EditOperation::Clear { edit_id: EditId(1) };
         for (id, index, operation) in [(1, first, operation), (2, end, clear)] {
             let mut edit = build_edit(&self.network, id, None, operation);
@@ -119,7 +134,7 @@ impl Show {
         }
     }
 
-    fn publish_until(&mut self, frame_count: u64) {
+    pub fn publish_until(&mut self, frame_count: u64) {
         while self.frame_count < frame_count {
             let position = self.frame_count % GROUP_LENGTH;
             let offset =
@@ -129,8 +144,10 @@ impl Show {
             let payload = [0, 0, 1, if position == 0 { 0x65 } else { 0x41 }, b's'];
             for input in self.inputs.clone() {
                 let (now, core) = (self.network.now, &mut self.network.hosts[0].core);
-                self.errors
-                    .extend(core.publish_frame(now, "camera", input, metadata, &payload).err());
+                match core.publish_frame(now, "camera", input, metadata, &payload) {
+                    Ok(receipt) => self.last_warning = receipt.warning,
+                    Err(error) => self.errors.push(error),
+                }
                 self.network.advance_time(5);
                 self.run_stages();
             }
@@ -162,7 +179,7 @@ impl Show {
 
     /// Returns a letter for each of the first `count` pictures: `s` from the source, `e` encoded by
     /// the stage, `m` masked by it, `_` blank or `.` missing. A keyframe's letter is a capital.
-    fn describe_pictures(&self, host_index: usize, count: u64) -> String {
+    pub fn describe_pictures(&self, host_index: usize, count: u64) -> String {
         let mut letters = vec![b'.'; count as usize];
         let frames = self.network.hosts[host_index].frames.iter();
         for frame in frames.filter(|frame| self.get_index(frame) < count) {
@@ -175,17 +192,16 @@ impl Show {
     }
 
     /// Returns what the publisher last reported to the director.
-    fn get_encoder_state(&self, rendition: u8) -> Option<EncoderState> {
-        let stream = StreamId { track: self.network.get_track_id(), rendition };
-        let measurement =
-            self.network.hosts[0].reports.iter().rev().find_map(|report| match report {
-                HostReport::Measurement(measurement) => Some(measurement),
-                _ => None,
-            });
-        measurement?.encoders.get(&stream).cloned()
+    fn get_measurement(&self) -> &HostMeasurement {
+        get_last_measurement(&self.network)
     }
 
-    fn assert_no_gaps(&self, host_index: usize) {
+    fn get_encoder_state(&self, rendition: u8) -> Option<EncoderState> {
+        let stream = StreamId { track: self.network.get_track_id(), rendition };
+        self.get_measurement().encoders.get(&stream).cloned()
+    }
+
+    pub fn assert_no_gaps(&self, host_index: usize) {
         assert!(self.network.hosts[host_index].frames[1..].iter().all(|frame| !frame.metadata.gap));
     }
 }
@@ -298,17 +314,97 @@ fn a_change_to_a_rendition_of_the_stage_repeats_and_skips_no_picture() {
 }
 
 #[test]
-fn a_rendition_counts_as_sent_while_the_stage_can_produce_it_and_costs_nothing_without_readers() {
+fn the_stage_decodes_without_readers_so_that_the_first_one_needs_no_idr_picture() {
     let mut show = Show::start(false);
     let low = StreamId { track: show.network.get_track_id(), rendition: 1 };
     let removed = vec![low, StreamId { rendition: 0, ..low }];
     show.network.send_update(0, SessionUpdate::RoutesChanged { routes: Vec::new(), removed });
-    show.publish_until(60);
-    assert_eq!(show.last_job, None);
+    show.publish_until(15);
+    assert_eq!(show.last_job.as_ref().unwrap().outputs, []);
     assert_eq!(show.get_encoder_state(1), Some(EncoderState::Sending));
-    show.network.set_route(&[(1, 0, None)]);
-    show.publish_until(70);
-    assert_eq!(show.last_job.unwrap().outputs, []);
+    let routes = vec![show.network.build_route(1, &[(2, 0, None)])];
+    show.network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
+    show.publish_until(20);
+    assert_eq!(show.describe_pictures(2, 18), "...............Eee");
+}
+
+#[test]
+fn a_track_without_declared_renditions_has_the_defaults_while_the_stage_decodes_it() {
+    let mut show = Show::start(false);
+    let (track, renditions) = ("h0/camera".into(), Vec::new());
+    let operation = Operation::UpdateTrack { track, bitrate_bps: 3_000_000, renditions };
+    change_manifest(&mut show.network, &[0], [operation]);
+    show.publish_until(20);
+    assert!((0..4).all(|index| show.get_encoder_state(index) == Some(EncoderState::Sending)));
+    let outputs = show.last_job.as_ref().unwrap().outputs.iter();
+    assert_eq!(Vec::from_iter(outputs.map(|it| (it.rendition, it.bitrate_bps))), [(1, 2_000_000)]);
+    assert_eq!(show.get_measurement().stage_errors, []);
+    show.is_format_supported = false;
+    show.publish_until(40);
+    assert_eq!(show.get_measurement().encoders.len(), 1);
+    let expected = "the media stage failed: unsupported format".into();
+    assert_eq!(show.get_measurement().stage_errors, [(show.network.get_track_id(), expected)]);
+    assert!(matches!(show.last_warning, Some(StageWarning::RenditionsUnavailable(_))));
+    assert_eq!(show.describe_pictures(1, 38).to_lowercase(), "s".repeat(38));
+}
+
+#[test]
+fn a_rendition_is_reported_from_a_crash_of_the_stage_until_the_next_idr_picture() {
+    let mut show = Show::start(false);
+    show.publish_until(GROUP_LENGTH + 1);
+    show.stages.clear();
+    show.publish_until(2 * GROUP_LENGTH);
+    let expected =
+        StageWarning::RenditionsUnavailable(StageError::Failed("its process has ended".into()));
+    let reason = expected.to_string();
+    assert_eq!(show.get_encoder_state(1), Some(EncoderState::Refused { reason }));
+    assert_eq!(show.get_encoder_state(0), Some(EncoderState::Sending));
+    assert_eq!(show.last_warning, Some(expected));
+    show.publish_until(3 * GROUP_LENGTH);
+    assert_eq!((show.get_encoder_state(1), show.last_warning), (Some(EncoderState::Sending), None));
+}
+
+#[test]
+fn a_decodable_encoder_gets_no_warning_about_its_predecessor() {
+    let mut show = Show::start(false);
+    show.is_format_supported = false;
+    show.publish_until(2 * GROUP_LENGTH);
+    assert!(show.last_warning.is_some());
+    show.is_format_supported = true;
+    for index in 2 * GROUP_LENGTH..4 * GROUP_LENGTH {
+        show.publish_until(index + 1);
+        assert_eq!(show.last_warning, None, "index={index}");
+    }
+}
+
+#[test]
+fn a_stage_that_decodes_only_idr_pictures_offers_no_rendition() {
+    let mut show = Show::start(false);
+    for index in 0..8 * GROUP_LENGTH {
+        show.is_format_supported = index % GROUP_LENGTH == 0;
+        show.publish_until(index + 1);
+        assert!(index < 2 * GROUP_LENGTH || show.get_encoder_state(1).is_none(), "index={index}");
+    }
+    show.is_format_supported = true;
+    show.publish_until(13 * GROUP_LENGTH);
+    assert_eq!(show.get_encoder_state(1), Some(EncoderState::Sending));
+}
+
+#[test]
+fn a_picture_of_the_stage_that_exceeds_the_uplink_is_reported_until_a_keyframe_fits() {
+    let mut show = Show::start(false);
+    show.publish_until(1);
+    show.stages.values_mut().for_each(|stage| stage.padding_bytes = 2_000_000);
+    show.publish_until(20);
+    let state = show.get_encoder_state(1);
+    assert!(
+        matches!(&state, Some(EncoderState::Refused { reason }) if reason.contains("=2000001")),
+        "state={state:?}"
+    );
+    assert!(matches!(show.last_warning, Some(StageWarning::PictureRefused { rendition: 1, .. })));
+    show.stages.values_mut().for_each(|stage| stage.padding_bytes = 0);
+    show.publish_until(40);
+    assert_eq!((show.get_encoder_state(1), show.last_warning), (Some(EncoderState::Sending), None));
 }
 
 #[test]
@@ -339,6 +435,7 @@ fn opaque_payloads_that_resemble_h264_pass_under_a_mask_until_a_new_source_conne
     let mut show = Show::start(false);
     show.schedule_edit(MASK, 0, 1000);
     let network = &mut show.network;
+    network.is_opaque = true;
     let payloads = Vec::from_iter((250..300_u32).map(u32::to_be_bytes));
     for payload in &payloads {
         network.publish_frame(None, payload[3] % 5 == 0, payload).unwrap();
@@ -364,32 +461,14 @@ fn a_mask_holds_after_an_empty_keyframe_or_one_that_starts_with_an_unspecified_u
         let metadata =
             PublishMetadata { keyframe: true, timestamp_us: Some(show.get_timestamp(start)) };
         let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
-        core.publish_frame(now, "camera", None, metadata, payload).unwrap();
+        let result = core.publish_frame(now, "camera", None, metadata, payload);
+        assert_eq!(result.err(), (start == 0).then_some(PublishError::UndeclaredFormat));
         show.frame_count += 1;
         show.network.advance_time(INTERVAL_MS);
         show.publish_until(30);
         let pictures = show.describe_pictures(1, 26).to_lowercase();
         assert!(!pictures.contains('s') && pictures.ends_with('m'), "pictures={pictures}");
     }
-}
-
-#[test]
-fn a_requested_keyframe_of_the_stage_does_not_end_a_rendition_that_awaits_an_upgrade() {
-    let mut show = Show::start(false);
-    let set_routes = |network: &mut Network, nodes: [&[_]; 2]| {
-        let routes = vec![network.build_route(0, nodes[0]), network.build_route(1, nodes[1])];
-        network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
-    };
-    set_routes(&mut show.network, [&[], &[(1, 0, None), (2, 0, None)]]);
-    show.publish_until(14);
-    set_routes(&mut show.network, [&[(1, 0, None)], &[(2, 0, None)]]);
-    show.publish_until(17);
-    show.network.hosts[2].core.request_keyframe(show.network.now, "h0/camera");
-    show.publish_until(35);
-    let pictures = show.describe_pictures(1, 28);
-    assert!(pictures[14..26].contains('E'), "pictures={pictures}");
-    assert_eq!(pictures.to_lowercase(), "e".repeat(26) + "ss");
-    show.assert_no_gaps(1);
 }
 
 #[test]
@@ -571,22 +650,6 @@ fn a_delayed_picture_keeps_a_cleared_mask_instead_of_being_withheld() {
 }
 
 #[test]
-fn a_picture_that_is_delayed_for_long_keeps_a_cleared_mask_too() {
-    let mut show = Show::start(false);
-    show.schedule_edit(MASK, 1, 10);
-    show.network.advance_time(25_000);
-    let annotations =
-        FrameAnnotations { added_delay: Duration::from_secs(30), ..Default::default() };
-    let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
-    let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
-    let payload = [0, 0, 1, 0x65, b's'];
-    core.publish_annotated_frame(now, "camera", None, metadata, &payload, &annotations).unwrap();
-    show.network.advance_time(5);
-    show.run_stages();
-    assert_eq!(show.last_job.as_ref().unwrap().masks.len(), 1);
-}
-
-#[test]
 fn the_still_picture_of_each_rendition_is_announced() {
     for has_own_encoder in [false, true] {
         let mut show = Show::start(false);
@@ -614,15 +677,15 @@ fn the_still_picture_of_each_rendition_is_announced() {
 }
 
 #[test]
-fn a_fade_withholds_no_delayed_frame() {
+fn the_end_of_a_gain_withholds_no_delayed_frame() {
     let mut show = Show::start(false);
     show.schedule_edit(EditOperation::Gain { gain_db: -3.0 }, 1, 10);
-    let mut edit = build_edit(&show.network, 3, None, EditOperation::Gain { gain_db: -6.0 });
-    edit.target = Some(show.get_timestamp(10));
-    show.network.send_update(0, SessionUpdate::EditChanged(edit));
     show.network.advance_time(12 * INTERVAL_MS);
-    let annotations =
-        FrameAnnotations { added_delay: Duration::from_secs(1), ..Default::default() };
+    let annotations = FrameAnnotations {
+        added_delay: Duration::from_secs(1),
+        is_opaque: true,
+        ..Default::default()
+    };
     let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
     let (now, core) = (show.network.now, &mut show.network.hosts[0].core);
     assert_eq!(

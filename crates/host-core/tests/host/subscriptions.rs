@@ -37,6 +37,8 @@ pub fn build_subscription(index: usize) -> Operation {
         track: "h0/camera".into(),
         priority: 0,
         standby: false,
+        quality: Default::default(),
+        bus: Default::default(),
     }
 }
 
@@ -224,6 +226,7 @@ fn a_reverted_change_of_rendition_costs_no_frame() {
 #[test]
 fn a_change_of_the_rendition_list_sets_no_gap_on_the_source() {
     let mut network = Network::new(2);
+    network.route_manifest_version = 2;
     network.set_route(&[(1, 0, None)]);
     network.publish_frames(3);
     let renditions = vec![Rendition { name: "medium".into(), bitrate_bps: 900_000, size: None }];
@@ -294,6 +297,7 @@ fn a_change_to_an_encoder_that_lags_and_answers_keyframe_requests_costs_no_pictu
 #[test]
 fn a_slower_encoder_at_the_same_rendition_index_repeats_no_timestamp() {
     let mut network = Network::new(2);
+    network.route_manifest_version = 2;
     let routes = vec![network.build_route(1, &[(1, 0, None)])];
     network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: vec![] });
     let start_us = network.get_timestamp().0;

@@ -40,8 +40,10 @@ impl AccessPolicy {
     }
 
     fn allows_origin(&self, origin_header: &str, host_header: &str) -> bool {
-        let own_url = Url::parse(&format!("http://{host_header}"));
-        let mut allowed = own_url.iter().chain(&self.allowed_origins);
+        // A reverse proxy may serve the API over HTTPS.
+        let own_urls =
+            ["http", "https"].map(|scheme| Url::parse(&format!("{scheme}://{host_header}")));
+        let mut allowed = own_urls.iter().flatten().chain(&self.allowed_origins);
         Url::parse(origin_header)
             .is_ok_and(|origin| allowed.any(|url| url.origin() == origin.origin()))
     }

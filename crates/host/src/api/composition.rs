@@ -53,7 +53,7 @@ async fn send_updates(
         let composition = Composition::new(&manifest, host_name, absent_hosts);
         if sent_composition.as_ref() != Some(&composition) {
             sent_composition = Some(composition.clone());
-            send_message(&mut socket, CompositorMessage::Composition(composition)).await?;
+            send_message(&mut socket, CompositorMessage::Composition(composition.into())).await?;
         }
         tokio::select! {
             _ = clock_timer.tick() => match read_clock(host).await {

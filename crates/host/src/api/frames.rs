@@ -1,14 +1,17 @@
 //! The WebSocket that carries delivered frames to a local reader.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use futures_util::{FutureExt, SinkExt};
+use tokio::time::{Instant, timeout_at};
 use trackmesh_host_core::DeliveredFrame;
 use trackmesh_protocol::api::{Problem, ReaderMessage};
 use trackmesh_protocol::frame::{FrameMetadata, encode_frame_message};
+use trackmesh_protocol::manifest::{Bus, TrackKind};
 
 use super::access::QueryPairs;
 use super::publish::encode_reply;
@@ -18,7 +21,16 @@ use crate::handle::HostHandle;
 /// A reader sends only control frames and keyframe requests.
 const MAX_INCOMING_BYTES: usize = 1 << 10;
 /// Frames beyond this size of one write stay in the reader's queue, where they can expire.
-const MAX_BATCH_BYTES: usize = 16 << 10;
+const MAX_BATCH_BYTES: usize = 64 << 10;
+/// Each write wakes several threads of a browser. See `journal/compositor-cpu.md`.
+const MAX_BATCH_WAIT: Duration = Duration::from_millis(30);
+
+#[derive(Clone, Copy)]
+struct WriteOptions {
+    merges_edits: bool,
+    /// No frame waits for others beyond this time after its capture.
+    batch_delay: Duration,
+}
 
 /// WebSocket: receives one binary message per delivered frame.
 ///
@@ -29,6 +41,9 @@ const MAX_BATCH_BYTES: usize = 16 << 10;
     path = "/v1/frames",
     params(
         ("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`"),
+        ("kind" = Option<TrackKind>, Query, description = "Only the tracks of this kind"),
+        ("bus" = Option<Bus>, Query, description = "`monitor` adds the frames that no broadcast may play"),
+        ("batch_delay_ms" = Option<u16>, Query, description = "Frames younger than this may wait for others"),
         ("edits" = Option<String>, Query, description = "`merged` shortens long lists of edits"),
     ),
     responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
@@ -41,12 +56,36 @@ pub async fn read_frames(
     accept_reader(&host, FrameOrigin::Subscribed, parameters, upgrade).await
 }
 
+/// WebSocket: as `/v1/frames`, for only the audio frames that wait there behind a missing one.
+///
+/// A frame goes to the first of two lanes that has no later frame, so each lane ascends.
+#[utoipa::path(
+    get,
+    path = "/v1/early-frames",
+    params(
+        ("lane" = Option<u8>, Query, description = "1, the default, or 2"),
+        ("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`"),
+    ),
+    responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
+)]
+pub async fn read_early_frames(
+    State(host): State<HostHandle>,
+    QueryPairs(mut parameters): QueryPairs,
+    upgrade: WebSocketUpgrade,
+) -> Result<Response, Problem> {
+    let lane = take_choice(&mut parameters, "lane", [("1", 0), ("2", 1)])?.unwrap_or(0);
+    accept_reader(&host, FrameOrigin::Early { lane }, parameters, upgrade).await
+}
+
 /// WebSocket: as `/v1/frames`, for the full-quality frames that this host publishes.
 #[utoipa::path(
     get,
     path = "/v1/published-frames",
     params(
         ("track" = Option<Vec<String>>, Query, description = "Only this `HOST/TRACK`"),
+        ("kind" = Option<TrackKind>, Query, description = "Only the tracks of this kind"),
+        ("bus" = Option<Bus>, Query, description = "`monitor` adds the frames that no broadcast may play"),
+        ("batch_delay_ms" = Option<u16>, Query, description = "Frames younger than this may wait for others"),
         ("edits" = Option<String>, Query, description = "`merged` shortens long lists of edits"),
     ),
     responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
@@ -67,13 +106,46 @@ async fn accept_reader(
 ) -> Result<Response, Problem> {
     let options = parameters.extract_if(.., |(name, value)| name == "edits" && value == "merged");
     let merges_edits = options.count() > 0;
-    let reader =
+    let kinds = [("video", TrackKind::Video), ("audio", TrackKind::Audio)];
+    let kind_filter = take_choice(&mut parameters, "kind", kinds)?;
+    let buses = [("program", Bus::Program), ("monitor", Bus::Monitor)];
+    let bus = take_choice(&mut parameters, "bus", buses)?;
+    let mut options = WriteOptions { merges_edits, batch_delay: Duration::ZERO };
+    for (name, value) in parameters.extract_if(.., |(name, _)| name == "batch_delay_ms") {
+        let delay_ms: u16 = value.parse().map_err(|_| {
+            let detail = format!("parameter {name}={value:?} must be an integer from 0 to 65535");
+            Problem::new(400, "invalid_query", detail)
+        })?;
+        options.batch_delay = Duration::from_millis(delay_ms.into());
+    }
+    let mut reader =
         FrameReader::open_with_origin(host, origin, parse_track_filter(parameters)?).await?;
+    reader.kind_filter = kind_filter;
+    reader.bus = bus.unwrap_or_default();
     Ok(limit_incoming_messages(upgrade).on_upgrade(async move |socket| {
-        if let Err(error) = forward_frames(socket, reader, merges_edits).await {
+        if let Err(error) = forward_frames(socket, reader, options).await {
             tracing::debug!(%error, "frame reader disconnected");
         }
     }))
+}
+
+/// Removes the parameter `name`, which may be given once, and returns the choice that it names.
+fn take_choice<T>(
+    parameters: &mut Vec<(String, String)>,
+    name: &str,
+    [first, second]: [(&str, T); 2],
+) -> Result<Option<T>, Problem> {
+    let pairs = parameters.extract_if(.., |(other, _)| other == name);
+    match &Vec::from_iter(pairs.map(|(_, value)| value))[..] {
+        [] => Ok(None),
+        [value] if value == first.0 => Ok(Some(first.1)),
+        [value] if value == second.0 => Ok(Some(second.1)),
+        values => {
+            let detail =
+                format!("parameter {name}={values:?} must be either {} or {}", first.0, second.0);
+            Err(Problem::new(400, "invalid_query", detail))
+        }
+    }
 }
 
 pub(super) fn parse_track_filter(
@@ -99,12 +171,12 @@ pub(super) fn limit_incoming_messages(upgrade: WebSocketUpgrade) -> WebSocketUpg
 async fn forward_frames(
     mut socket: WebSocket,
     mut reader: FrameReader,
-    merges_edits: bool,
+    options: WriteOptions,
 ) -> Result<(), axum::Error> {
     loop {
         tokio::select! {
             frame = reader.read_frame() => match frame {
-                Some(frame) => send_batch(&mut socket, &mut reader, frame, merges_edits).await?,
+                Some(frame) => send_batch(&mut socket, &mut reader, frame, options).await?,
                 None => return socket.close().await,
             },
             message = socket.recv() => match message.transpose()? {
@@ -132,24 +204,32 @@ async fn handle_message(
     Ok(())
 }
 
-/// Sends `first` and the frames that are already queued behind it in one write.
+/// Sends `first` and the frames that follow it within its batch delay in one write.
 async fn send_batch(
     socket: &mut WebSocket,
     reader: &mut FrameReader,
     first: DeliveredFrame,
-    merges_edits: bool,
+    options: WriteOptions,
 ) -> Result<(), axum::Error> {
     let mut next = Some(first);
     let mut batch_bytes = 0;
+    let mut deadline = Instant::now() + MAX_BATCH_WAIT;
     while let Some(mut frame) = next.take() {
-        if merges_edits {
+        let delay = Duration::from_micros(frame.metadata.delay_us.into());
+        deadline = deadline.min(Instant::now() + options.batch_delay.saturating_sub(delay));
+        if options.merges_edits {
             frame.metadata.edits = frame.metadata.edits.merge_edits();
         }
         let message = encode_frame_message(&frame.metadata, &frame.payload);
         batch_bytes += message.len();
         socket.feed(Message::Binary(message)).await?;
         if batch_bytes < MAX_BATCH_BYTES {
-            next = reader.read_frame().now_or_never().flatten();
+            // A timer that has already expired would still wait for its next tick.
+            let frame = match deadline <= Instant::now() {
+                true => reader.read_frame().now_or_never(),
+                false => timeout_at(deadline, reader.read_frame()).await.ok(),
+            };
+            next = frame.flatten();
         }
     }
     socket.flush().await

@@ -9,12 +9,13 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use futures_util::stream;
+use serde::Deserialize;
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_media::mpegts::Framing;
 use trackmesh_protocol::api::Problem;
-use trackmesh_protocol::http::ApiPath;
+use trackmesh_protocol::http::{ApiJson, ApiPath};
 use utoipa::openapi::path::{Parameter, ParameterIn};
-use utoipa::{IntoParams, PartialSchema};
+use utoipa::{IntoParams, PartialSchema, ToSchema};
 
 use super::access::QueryPairs;
 use crate::handle::{HostError, HostHandle};
@@ -106,4 +107,25 @@ pub async fn read_output(
 ))]
 pub async fn list_connections(State(host): State<HostHandle>) -> Json<Vec<ConnectionStatus>> {
     Json(host.media.list_connections())
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InputConfirmation {
+    /// Without the host prefix.
+    track: String,
+}
+
+/// States that the encoder that now sends a track is at most the track's `max_input_delay_ms` behind.
+#[utoipa::path(post, path = "/v1/input-confirmations", request_body = InputConfirmation,
+    responses((status = 204), (status = "default", body = Problem)))]
+pub async fn confirm_input(
+    State(host): State<HostHandle>,
+    ApiJson(InputConfirmation { track }): ApiJson<InputConfirmation>,
+) -> Result<StatusCode, Problem> {
+    if !host.media.confirm_input(&track) {
+        let detail = format!("track={track:?} has no connected MPEG-TS or WHIP encoder");
+        return Err(Problem::new(404, "no_encoder", detail));
+    }
+    Ok(StatusCode::NO_CONTENT)
 }

@@ -46,8 +46,28 @@ pub async fn serve_api(
     host: HostHandle,
     policy: AccessPolicy,
 ) -> io::Result<()> {
+    let router = build_router(host, Arc::new(policy), trackmesh_web::create_host_router());
+    serve_router(listener, router).await
+}
+
+/// As [`serve_api`], but with the crew console in place of the talent's page. `director_routes`,
+/// which that calls, require the API's token.
+pub async fn serve_monitor_api(
+    listener: TcpListener,
+    host: HostHandle,
+    policy: AccessPolicy,
+    director_routes: Router,
+) -> io::Result<()> {
+    let policy = Arc::new(policy);
+    let console = director_routes
+        .route_layer(from_fn_with_state(policy.clone(), access::require_token))
+        .with_state(())
+        .merge(trackmesh_web::create_monitor_router());
+    serve_router(listener, build_router(host, policy, console)).await
+}
+
+async fn serve_router(listener: TcpListener, router: Router) -> io::Result<()> {
     crate::socket::limit_unsent_bytes(&listener)?;
-    let router = build_router(host, Arc::new(policy));
     HttpServer::new(None)?.serve(listener, router, CancellationToken::new()).await;
     Ok(())
 }
@@ -63,7 +83,7 @@ pub async fn serve_api_during_start<T>(
     let listener = TcpListener::from_std(socket.into())?;
     let router = Router::new()
         .route("/healthz", get(async || "ok\n"))
-        .merge(trackmesh_web::create_compositor_router())
+        .merge(trackmesh_web::create_host_router())
         .fallback(async || Problem::from(HostError::NotJoined))
         .layer(from_fn_with_state(Arc::new(policy), access::require_trusted_origin));
     let shutdown = CancellationToken::new();
@@ -72,15 +92,17 @@ pub async fn serve_api_during_start<T>(
     Ok(start.await)
 }
 
-fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
+fn build_router(host: HostHandle, policy: Arc<AccessPolicy>, pages: Router<HostHandle>) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(publish::publish_track))
         .routes(routes!(frames::read_frames))
         .routes(routes!(media::ingest_mpegts))
+        .routes(routes!(media::confirm_input))
         .routes(routes!(media::read_output))
         .routes(routes!(whip::create_connection, whip::get_endpoint))
         .routes(routes!(whip::delete_connection, whip::get_connection))
         .routes(routes!(media::list_connections))
+        .routes(routes!(frames::read_early_frames))
         .routes(routes!(frames::read_published_frames))
         .routes(routes!(edits::watch_edits))
         .routes(routes!(composition::watch_composition))
@@ -95,7 +117,7 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>) -> Router {
         .routes(routes!(state::get_health))
         .routes(routes!(state::get_readiness))
         .split_for_parts();
-    let router = router.merge(trackmesh_web::create_compositor_router());
+    let router = router.merge(pages);
     add_problem_responses(add_openapi_route(router, description))
         .layer(from_fn_with_state(policy, access::require_trusted_origin))
         .with_state(host)
@@ -121,7 +143,10 @@ impl From<HostError> for Problem {
                 PublishError::EditUnsettled { .. }
                 | PublishError::PrecedesNextFrameEdit { .. }
                 | PublishError::StageUnavailable(_)
-                | PublishError::UnknownFrameAge,
+                | PublishError::UndeclaredFormat
+                | PublishError::UnknownFrameAge
+                | PublishError::PrecedesClear
+                | PublishError::UnverifiedInput,
             ) => (503, "frame_withheld"),
         };
         Self::new(status, code, error)

@@ -13,13 +13,14 @@ use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
+use trackmesh_host_core::PublishReceipt;
 use trackmesh_protocol::api::{Problem, PublisherMessage};
 use trackmesh_protocol::frame::{PublishMetadata, decode_frame_message};
 use trackmesh_protocol::http::{ApiPath, ApiQuery};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_FRAME_METADATA_BYTES};
 use trackmesh_protocol::validation::validate_name;
 use trackmesh_support::WarningThrottle;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use super::INVALID_TIMESTAMP_CODE;
 use crate::handle::HostHandle;
@@ -34,15 +35,39 @@ const REPLY_QUEUE_LENGTH: usize = 64;
 const MAX_UNREQUESTED_ERRORS: usize = 8;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
+#[derive(Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum PayloadFormat {
+    /// The payloads hold no picture, so they pass a `mask` or `crop` unchanged.
+    Opaque,
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct PublishQuery {
     /// The name of a lower rendition; the full-quality encoding if absent.
     rendition: Option<String>,
+    /// Without it, video that is not H.264 is withheld from an edit until the next keyframe after it.
+    #[param(inline)]
+    format: Option<PayloadFormat>,
     /// Whether the encoder reads the connection. If true, it gets keyframe requests and all errors;
     /// otherwise only the first 8 errors.
     #[serde(default)]
     feedback: bool,
+    /// Whether the host answers each frame with a `receipt`, from which a remote encoder can tell
+    /// its backlog.
+    #[serde(default)]
+    receipts: bool,
+    /// Whether the host may omit the Opus or AAC frames that hold only silence or background noise.
+    #[serde(default)]
+    omit_silence: bool,
+}
+
+/// The messages that an encoder has requested.
+#[derive(Clone, Copy)]
+struct ReplyOptions {
+    feedback: bool,
+    receipts: bool,
 }
 
 /// WebSocket: publishes one binary message per frame, in place of any earlier connection.
@@ -64,33 +89,41 @@ pub struct PublishQuery {
 pub async fn publish_track(
     State(host): State<HostHandle>,
     ApiPath(track): ApiPath<String>,
-    ApiQuery(PublishQuery { rendition, feedback }): ApiQuery<PublishQuery>,
+    ApiQuery(query): ApiQuery<PublishQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
+    let PublishQuery { rendition, format, feedback, receipts, omit_silence } = query;
     validate_name("track", &track)
         .and_then(|()| rendition.iter().try_for_each(|name| validate_name("rendition", name)))
         .map_err(|error| Problem::new(400, "invalid_name", error))?;
     let mut publisher = Publisher::open(&host, track, rendition).await?;
+    if let Some(PayloadFormat::Opaque) = format {
+        publisher.declare_opaque_payloads();
+    }
+    if omit_silence {
+        publisher.enable_silence_gate();
+    }
     let backlog = publisher.register_socket().await?;
     let on_empty_socket = async move { backlog.record_empty_socket(host.clock).await };
+    let options = ReplyOptions { feedback, receipts };
     Ok(upgrade
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(move |socket| serve_publisher(socket, publisher, on_empty_socket, feedback)))
+        .on_upgrade(move |socket| serve_publisher(socket, publisher, on_empty_socket, options)))
 }
 
 async fn serve_publisher(
     socket: WebSocket,
     publisher: Publisher,
     on_empty_socket: impl Future<Output = Infallible>,
-    feedback: bool,
+    options: ReplyOptions,
 ) {
     let (sink, stream) = socket.split();
     let (replies, reply_queue) = mpsc::channel(REPLY_QUEUE_LENGTH);
     let receive_and_close = async {
         if let Err(problem) =
-            receive_frames(stream, publisher, on_empty_socket, feedback, &replies).await
+            receive_frames(stream, publisher, on_empty_socket, options, &replies).await
         {
             let close =
                 CloseFrame { code: close_code::POLICY, reason: problem.code.as_str().into() };
@@ -110,12 +143,12 @@ async fn receive_frames(
     mut stream: SplitStream<WebSocket>,
     mut publisher: Publisher,
     on_empty_socket: impl Future<Output = Infallible>,
-    feedback: bool,
+    ReplyOptions { feedback, receipts }: ReplyOptions,
     replies: &mpsc::Sender<Message>,
 ) -> Result<(), Problem> {
     let mut on_empty_socket = pin!(on_empty_socket);
     let mut throttle = WarningThrottle::default();
-    let mut previous_problem = None;
+    let (mut previous_problem, mut reported_warning) = (None, None);
     let mut error_count = 0;
     loop {
         let message = tokio::select! {
@@ -131,7 +164,18 @@ async fn receive_frames(
             never = &mut on_empty_socket => match never {},
         };
         let result = match message {
-            Some(Ok(Message::Binary(bytes))) => publish_message(&mut publisher, &bytes).await,
+            Some(Ok(Message::Binary(bytes))) => {
+                publish_message(&mut publisher, &bytes, receipts.then_some(replies)).await.map(
+                    |receipt| {
+                        if let Some(warning) = receipt.warning
+                            && reported_warning.replace(warning.clone()).as_ref() != Some(&warning)
+                            && throttle.admit_warning()
+                        {
+                            tracing::warn!(reason = %warning, "media stream degraded");
+                        }
+                    },
+                )
+            }
             Some(Ok(Message::Text(_))) => Err(Problem::new(
                 400,
                 "invalid_frame",
@@ -167,12 +211,21 @@ fn has_same_cause(previous: &Problem, problem: &Problem) -> bool {
     previous == problem || previous.code == problem.code && (has_varying_detail || is_same_defect)
 }
 
-async fn publish_message(publisher: &mut Publisher, message: &Bytes) -> Result<(), Problem> {
-    let (metadata, payload) = decode_frame_message(message)
+async fn publish_message(
+    publisher: &mut Publisher,
+    message: &Bytes,
+    receipts: Option<&mpsc::Sender<Message>>,
+) -> Result<PublishReceipt, Problem> {
+    let (metadata, payload) = decode_frame_message::<PublishMetadata>(message)
         .inspect_err(|_| publisher.record_loss())
         .map_err(|error| Problem::new(400, "invalid_frame", error))?;
-    publisher.publish_frame(metadata, payload).await?;
-    Ok(())
+    let timestamp_us = metadata.timestamp_us;
+    let result = publisher.publish_frame(metadata, payload).await;
+    if let Some(receipts) = receipts {
+        let receipt = PublisherMessage::Receipt { timestamp_us, is_published: result.is_ok() };
+        queue_message(receipts, encode_reply(&receipt));
+    }
+    Ok(result?)
 }
 
 pub(super) fn encode_reply(reply: &PublisherMessage) -> Message {

@@ -18,6 +18,7 @@ use trackmesh_support::{bind_tcp_listener, bind_udp_socket};
 
 use super::mpegts::receive_byte_stream;
 use super::udp::receive_datagrams;
+use super::udp_receiver::UdpReceiver;
 use crate::handle::HostHandle;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -76,7 +77,7 @@ fn parse_endpoint(text: &str) -> Option<Endpoint> {
 }
 
 enum Input {
-    Udp(UdpSocket),
+    Udp(UdpReceiver),
     Tcp(TcpListener),
     Pipe,
 }
@@ -89,9 +90,10 @@ pub struct IngestListener {
 impl IngestListener {
     pub async fn bind(IngestAddress { endpoint, mapping }: IngestAddress) -> anyhow::Result<Self> {
         let input = match endpoint {
-            Endpoint::Udp(address) => {
-                bind_udp_socket(address).and_then(UdpSocket::from_std).map(Input::Udp)
-            }
+            Endpoint::Udp(address) => bind_udp_socket(address)
+                .and_then(UdpSocket::from_std)
+                .and_then(UdpReceiver::new)
+                .map(Input::Udp),
             Endpoint::Tcp(address) => Ok(Input::Tcp(bind_tcp_listener(address)?)),
             Endpoint::Pipe => Ok(Input::Pipe),
         };
@@ -109,7 +111,7 @@ impl IngestListener {
 
     pub fn local_address(&self) -> Option<SocketAddr> {
         match &self.input {
-            Input::Udp(socket) => socket.local_addr().ok(),
+            Input::Udp(receiver) => receiver.0.local_addr().ok(),
             Input::Tcp(listener) => listener.local_addr().ok(),
             Input::Pipe => None,
         }
@@ -119,7 +121,7 @@ impl IngestListener {
     /// goes to the log and the media status, and ends only its own connection.
     pub async fn serve(self, host: HostHandle) {
         match self.input {
-            Input::Udp(socket) => receive_datagrams(socket, host, self.mapping).await,
+            Input::Udp(receiver) => receive_datagrams(receiver, host, self.mapping).await,
             Input::Tcp(listener) => accept_connections(listener, host, self.mapping).await,
             Input::Pipe => receive_pipe(host, self.mapping).await,
         }

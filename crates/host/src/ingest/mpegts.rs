@@ -12,7 +12,7 @@ use super::session::{IngestSession, convert_ingest_error};
 use crate::handle::{HostError, HostHandle};
 
 pub struct MpegTsIngest {
-    demuxer: Demuxer,
+    pub demuxer: Demuxer,
     pub session: IngestSession,
 }
 

@@ -12,13 +12,13 @@ use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use crate::driver::HostState;
 use crate::handle::{HostError, HostHandle};
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 use crate::publisher::{Publisher, RESERVATION_TIMEOUT, STILL_PICTURE_INTERVAL};
 
 /// Headers, other tracks, relays and retransmissions may need the rest of the delivery deadline.
 const LARGE_FRAME_TRANSFER_TIME: Duration = Duration::from_millis(200);
+const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An encoder that restarts may connect before the host has read the end of its last connection.
 const DISCONNECT_DETECTION_TIME: Duration = Duration::from_millis(100);
 
@@ -27,7 +27,9 @@ pub fn convert_ingest_error(error: IngestError) -> Problem {
         IngestError::UnsupportedVideoCodec(_) | IngestError::UnsupportedAudioCodec(_) => {
             (422, "unsupported_codec")
         }
-        IngestError::InvalidMapping(_) | IngestError::NoTrack { .. } => (422, "invalid_mapping"),
+        IngestError::InvalidMapping(_)
+        | IngestError::UnnamedTrack { .. }
+        | IngestError::NoTrack { .. } => (422, "invalid_mapping"),
         _ => (400, "invalid_media"),
     };
     Problem::new(status, code, error)
@@ -37,10 +39,6 @@ pub struct IngestSession {
     host: HostHandle,
     /// The transport without the encoder's address.
     protocol: String,
-    /// What a later connection of the same encoder shares with this one. Only UDP keeps its address.
-    source: String,
-    /// Distinguishes the stored lateness of this connection from that of others on its tracks.
-    connection_id: u32,
     mapping: TrackMapping,
     pipeline: IngestPipeline,
     /// By stream index; `None` if the stream has no track or a newer encoder has replaced it.
@@ -64,7 +62,6 @@ impl IngestSession {
         mapping: TrackMapping,
     ) -> Result<Self, Problem> {
         let protocol = transport.split(' ').next().unwrap_or_default().to_owned();
-        let source = if protocol == "udp" { &transport } else { &protocol }.clone();
         let record = host.media.register_connection(ConnectionRole::Encoder, transport)?;
         let pipeline = match protocol.as_str() {
             "whip" => IngestPipeline::with_independent_streams(),
@@ -74,8 +71,6 @@ impl IngestSession {
         Ok(Self {
             host: host.clone(),
             protocol,
-            source,
-            connection_id: rand::random(),
             mapping,
             pipeline,
             publishers: Vec::new(),
@@ -153,7 +148,7 @@ impl IngestSession {
             }
             SourceEvent::Frame(frame) => {
                 self.backlog = Some(BacklogDetector::new(self.host.clock.now()));
-                self.pipeline.discard_frame(frame);
+                self.pipeline.discard_frame(self.host.clock.now(), frame);
             }
             _ => {}
         }
@@ -200,25 +195,7 @@ impl IngestSession {
         let (host_id, manifest) = self.host.get_membership().await?;
         let tracks: Vec<_> =
             manifest.tracks.values().filter(|track| track.publisher == host_id).collect();
-        let names = Vec::from_iter(tracks.iter().map(|track| track.local_name().to_owned()));
-        let list_used = move |state: &mut HostState, now| {
-            let is_used = |track: &String| {
-                !state
-                    .publishers
-                    .is_vacant(now, TrackTarget { track: track.clone(), rendition: None })
-            };
-            Vec::from_iter(names.into_iter().filter(is_used))
-        };
-        let used_names = self.host.call(list_used).await?;
-        let mut store = self.host.track_order.lock().await;
-        let mut order = store.get_order();
-        order.record_tracks(&tracks, |track| used_names.iter().any(|it| it == track.local_name()));
-        let targets = self
-            .mapping
-            .assign_tracks(streams, &tracks, &mut order)
-            .map_err(convert_ingest_error)?;
-        store.store_order(order).await;
-        Ok(targets)
+        self.mapping.assign_tracks(streams, &tracks).map_err(convert_ingest_error)
     }
 
     /// Returns the total bitrate that the manifest now declares for the video streams, if any.
@@ -281,7 +258,7 @@ impl IngestSession {
         let mut statuses = Vec::new();
         let publishers = std::mem::take(&mut self.publishers);
         let mut previous = Vec::from_iter(self.record.list_streams().into_iter().zip(publishers));
-        for (StreamDescription { kind, codec }, target) in streams.iter().zip(targets) {
+        for (StreamDescription { kind, codec, .. }, target) in streams.iter().zip(targets) {
             let codec = Some(codec.as_ref().map_or_else(String::clone, ToString::to_string));
             let name = target.as_ref().map(ToString::to_string);
             let continued =
@@ -313,12 +290,21 @@ impl IngestSession {
         Ok(())
     }
 
+    /// Waits while the host verifies its clock after a pause, which takes at most 1 s. The media stage
+    /// needs every frame, also one that is then too late to send.
     async fn read_clock(&mut self) -> Result<SessionTimestamp, HostError> {
-        let reading =
-            self.host.call(|state, time| Some((time, state.core.get_session_timestamp(time)?)));
-        let (time, now) = reading.await?.ok_or(HostError::NotJoined)?;
-        self.pipeline.handle_clock_reading(time, now);
-        Ok(now)
+        loop {
+            let reading =
+                self.host.call(|state, time| match state.core.get_session_timestamp(time) {
+                    None if state.core.get_status(time).name.is_none() => Err(HostError::NotJoined),
+                    now => Ok(now.map(|now| (time, now))),
+                });
+            if let Some((time, now)) = reading.await?? {
+                self.pipeline.handle_clock_reading(time, now);
+                return Ok(now);
+            }
+            tokio::time::sleep(CLOCK_POLL_INTERVAL).await;
+        }
     }
 
     /// Makes the stream's next frame carry `gap`.
@@ -382,27 +368,29 @@ impl IngestSession {
         };
         if self.detect_backlog(&frame) {
             self.record_loss(stream_index);
-            self.pipeline.discard_frame(&frame);
+            self.pipeline.discard_frame(self.host.clock.now(), &frame);
             self.record.update_stream(stream_index, |stream| stream.withheld_frames += 1);
             return Ok(Ok(()));
         }
         let now = match self.read_clock().await {
             Ok(now) => now,
             Err(error) => {
-                self.pipeline.discard_frame(&frame);
+                self.pipeline.discard_frame(self.host.clock.now(), &frame);
                 return Ok(Err(error));
             }
         };
         if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
             self.pipeline.handle_keyframe_request(now, stream_index);
         }
-        let list_candidates = || self.host.lateness.list_candidates(&name, &self.source);
-        self.pipeline.inherit_lateness(now, &frame, list_candidates);
+        if self.record.take_confirmation() {
+            self.pipeline.confirm_input();
+        }
+        self.pipeline.set_earlier_timeline(stream_index, self.host.timelines.find_timeline(&name));
         let frame = self.pipeline.handle_frame(now, frame)?;
         if self.publishers[stream_index].is_some()
-            && let Some(lateness) = self.pipeline.find_lateness(stream_index)
+            && let Some(timeline) = self.pipeline.find_verified_timeline(stream_index)
         {
-            self.host.lateness.record_frame(&name, self.connection_id, &self.source, lateness);
+            self.host.timelines.record_timeline(&name, timeline);
         }
         if let (None, Some(frame)) = (&self.publishers[stream_index], &frame)
             && let Err(error) = self.resume_stream(now, stream_index, frame).await
@@ -418,16 +406,21 @@ impl IngestSession {
             return Ok(publisher.record_withheld_frame().await);
         };
         publisher.set_ingest_annotations(&frame);
-        let TrackFrame { timestamp, keyframe, payload, .. } = frame;
+        let TrackFrame { timestamp, keyframe, payload, is_verified, .. } = frame;
         // An encoder that replaces this one while the frame is queued must start after it.
-        self.record.update_stream(stream_index, |stream| stream.record_timestamp(timestamp));
+        self.record.update_stream(stream_index, |stream| {
+            stream.record_timestamp(timestamp);
+            stream.is_verified = is_verified;
+        });
         let metadata = PublishMetadata { keyframe, timestamp_us: Some(timestamp) };
         let payload_bytes = payload.len();
         let result = publisher.publish_frame(metadata, payload).await;
         Ok(result.map(|receipt| {
             self.record.update_stream(stream_index, |stream| {
                 stream.passed_frames += 1;
-                if receipt.transfer_time > LARGE_FRAME_TRANSFER_TIME {
+                if let Some(warning) = &receipt.warning {
+                    stream.record_warning(warning);
+                } else if receipt.transfer_time > LARGE_FRAME_TRANSFER_TIME {
                     let transfer_ms = receipt.transfer_time.as_millis();
                     stream.record_warning(IngestWarning::LargeFrame { payload_bytes, transfer_ms });
                 } else if receipt.is_excess {

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
-use tokio::net::UdpSocket;
 use tokio::time::{MissedTickBehavior, interval};
 use trackmesh_media::ingest::TrackMapping;
 use trackmesh_media::mpegts::Framing;
 
 use super::mpegts::MpegTsIngest;
 use super::session::IngestSession;
+use super::udp_receiver::{ReceivedDatagram, UdpReceiver};
 use crate::handle::HostHandle;
 
 pub const MAX_DATAGRAM_BYTES: usize = 1 << 16;
@@ -43,25 +43,31 @@ fn has_local_socket(address: SocketAddr) -> bool {
             .any(|ip| std::net::UdpSocket::bind((*ip, address.port())).is_err())
 }
 
-pub async fn receive_datagrams(socket: UdpSocket, host: HostHandle, mapping: TrackMapping) {
+pub async fn receive_datagrams(receiver: UdpReceiver, host: HostHandle, mapping: TrackMapping) {
     let mut sources = HashMap::<SocketAddr, Source>::new();
     let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+    let mut previous_drop_count = 0;
     let mut expiry_timer = interval(EXPIRY_INTERVAL);
     expiry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            result = socket.recv_from(&mut buffer) => {
-                if result.as_ref().is_ok_and(|(_, address)| !sources.contains_key(address)) {
+            result = receiver.receive_datagram(&mut buffer) => {
+                let Ok(ReceivedDatagram { length, source: address, drop_count }) = result else {
+                    tracing::debug!(error = ?result.err(), "cannot receive a datagram");
+                    continue;
+                };
+                if std::mem::replace(&mut previous_drop_count, drop_count) != drop_count {
+                    sources.values_mut().for_each(Source::record_loss);
+                }
+                if !sources.contains_key(&address) {
                     remove_ended_sources(&mut sources);
                 }
-                if let Ok((length, address)) = result
-                    && (sources.len() < MAX_SOURCES || sources.contains_key(&address))
-                {
+                if sources.len() < MAX_SOURCES || sources.contains_key(&address) {
                     let open_source = || Source::open(&host, address, &mapping);
                     let source = sources.entry(address).or_insert_with(open_source);
                     source.handle_datagram(&buffer[..length]).await;
                 } else {
-                    tracing::debug!(?result, source_count = sources.len(), "datagram discarded");
+                    tracing::debug!(%address, source_count = sources.len(), "datagram discarded");
                 }
             }
             _ = expiry_timer.tick(), if !sources.is_empty() => sources.retain(|address, source| {
@@ -98,6 +104,12 @@ impl Source {
     fn is_stalled(&self, address: SocketAddr) -> bool {
         matches!(&self.state, SourceState::Connected(ingest) if ingest.session.has_streams())
             && (!address.ip().is_loopback() || has_local_socket(address))
+    }
+
+    fn record_loss(&mut self) {
+        if let SourceState::Connected(ingest) = &mut self.state {
+            ingest.demuxer.record_loss();
+        }
     }
 
     fn set_open(&self, is_open: bool) {

@@ -190,7 +190,7 @@ impl Traversal {
             tunnels: Tunnels::new(bound_address, keys.clone()),
             keys,
             outgoing: Vec::new(),
-            check_budget: CheckBudget::new(config.uplink_limit_bps),
+            check_budget: CheckBudget::new(config.get_initial_uplink_bps()),
             timeout: clock.now(),
         }
     }

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use axum::serve::Listener;
 use bytes::{Bytes, BytesMut};
+use parking_lot::Mutex;
 use ring::hmac;
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -39,6 +41,26 @@ pub enum TunnelEvent {
     Closed,
 }
 
+/// The hosts for which one listener accepts tunnels. The client's proof selects one of them.
+#[derive(Clone, Default)]
+pub struct TunnelRecipients(Arc<Mutex<Vec<Recipient>>>);
+
+type Recipient = (Arc<PeerKeys>, mpsc::Sender<TunnelEvent>);
+
+impl TunnelRecipients {
+    fn add_recipient(&self, tunnels: &Tunnels) {
+        let mut recipients = self.0.lock();
+        recipients.retain(|(_, events)| !events.is_closed());
+        recipients.push((tunnels.keys.clone(), tunnels.event_sender.clone()));
+    }
+
+    fn list_keys(&self, peer: HostId) -> Vec<(hmac::Key, mpsc::Sender<TunnelEvent>)> {
+        let recipients = self.0.lock().clone().into_iter();
+        let running = recipients.filter(|(_, events)| !events.is_closed());
+        running.filter_map(|(keys, events)| Some((keys.get_key(peer)?, events))).collect()
+    }
+}
+
 pub struct Tunnels {
     bound_address: SocketAddr,
     keys: Arc<PeerKeys>,
@@ -47,18 +69,34 @@ pub struct Tunnels {
     queues: BTreeMap<HostId, SendQueue>,
     clients: BTreeMap<HostId, AbortOnDropHandle<()>>,
     server: Option<AbortOnDropHandle<()>>,
+    has_shared_listener: bool,
 }
 
 impl Tunnels {
     pub fn new(bound_address: SocketAddr, keys: Arc<PeerKeys>) -> Self {
         let (event_sender, events) = mpsc::channel(EVENT_QUEUE_LENGTH);
         let (queues, clients) = Default::default();
-        Self { bound_address, keys, events, event_sender, queues, clients, server: None }
+        Self {
+            bound_address,
+            keys,
+            events,
+            event_sender,
+            queues,
+            clients,
+            server: None,
+            has_shared_listener: false,
+        }
+    }
+
+    /// Accepts tunnels from the listener of `recipients`, instead of listening itself.
+    pub fn share_listener(&mut self, recipients: &TunnelRecipients) {
+        recipients.add_recipient(self);
+        self.has_shared_listener = true;
     }
 
     /// Cancel safe.
     pub async fn receive_event(&mut self) -> Option<TunnelEvent> {
-        if self.server.is_none() && self.clients.is_empty() {
+        if self.server.is_none() && self.clients.is_empty() && !self.has_shared_listener {
             return None;
         }
         self.events.recv().await
@@ -67,10 +105,13 @@ impl Tunnels {
     /// Sets whether the media socket's port accepts tunnels over TCP. Loopback needs none.
     pub fn set_listening(&mut self, enabled: bool) {
         let address = self.bound_address;
-        if !enabled || address.ip().is_loopback() {
+        if !enabled || address.ip().is_loopback() || self.has_shared_listener {
             self.server = None;
         } else if self.server.is_none() {
-            let server = serve_tunnels(address, self.keys.clone(), self.event_sender.clone());
+            let recipients = TunnelRecipients::default();
+            recipients.add_recipient(self);
+            let server =
+                async move { serve_tunnels(bind_tcp_listener(address)?, recipients).await };
             self.server = Some(AbortOnDropHandle::new(tokio::spawn(async {
                 if let Err(error) = server.await {
                     tracing::warn!("hosts without UDP cannot reach this relay node: {error:#}");
@@ -133,12 +174,10 @@ async fn run_client(
     }
 }
 
-async fn serve_tunnels(
-    address: SocketAddr,
-    keys: Arc<PeerKeys>,
-    events: mpsc::Sender<TunnelEvent>,
+pub async fn serve_tunnels(
+    mut listener: TcpListener,
+    recipients: TunnelRecipients,
 ) -> anyhow::Result<()> {
-    let mut listener = bind_tcp_listener(address)?;
     let identity = TlsIdentity::generate_self_signed(Vec::new())?;
     let acceptor = TlsAcceptor::from(identity.create_server_config()?);
     let (permits, mut connections) = (PermitPool::new(MAX_HANDSHAKES), JoinSet::new());
@@ -149,10 +188,10 @@ async fn serve_tunnels(
         }
         if let Some(permit) = permits.try_acquire(derive_source(source), MAX_HANDSHAKES_PER_SOURCE)
         {
-            let (acceptor, keys, events) = (acceptor.clone(), keys.clone(), events.clone());
+            let (acceptor, recipients) = (acceptor.clone(), recipients.clone());
             connections.spawn(async move {
-                let handshake = accept_tunnel(stream, &acceptor, |peer| keys.get_key(peer));
-                let (tunnel, peer) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+                let handshake = accept_tunnel(stream, &acceptor, |peer| recipients.list_keys(peer));
+                let (tunnel, peer, events) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
                 drop(permit);
                 exchange_datagrams(tunnel, peer, &events).await
             });

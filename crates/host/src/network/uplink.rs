@@ -9,7 +9,7 @@ use itertools::Itertools;
 use trackmesh_host_core::{MAX_DATAGRAM_BYTES, compute_ip_bytes};
 use trackmesh_protocol::invitation::Invitation;
 
-use super::prober::{Prober, QUEUE_ALLOWANCE};
+use super::prober::Prober;
 use crate::MIN_UPLINK_LIMIT_BPS;
 
 /// What a host leaves for its own broadcast unless its user states a bitrate.
@@ -132,9 +132,6 @@ pub struct CapacitySearch {
 }
 
 impl CapacitySearch {
-    /// A response is awaited for the round trip plus this time.
-    pub const QUEUE_ALLOWANCE: Duration = QUEUE_ALLOWANCE;
-
     pub fn new(packet_bits: u64) -> Self {
         Self {
             packet_bits,

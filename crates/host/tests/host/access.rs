@@ -35,6 +35,7 @@ async fn other_origins_and_host_names_are_refused_despite_the_token() {
     let own_origin = format!("http://{}", host.api_address);
     for (header, value, expected_status) in [
         ("origin", &*own_origin, 200),
+        ("origin", &*own_origin.replace("http:", "https:"), 200),
         ("origin", ALLOWED_ORIGIN, 200),
         ("origin", "https://other.example", 403),
         ("origin", "http://127.0.0.1:1", 403),

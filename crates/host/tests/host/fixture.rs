@@ -64,14 +64,13 @@ impl MockDirector {
             private_key: PrivateKey(rand::random()),
             listen_address: "127.0.0.1:0".parse().unwrap(),
             advertised_addresses: vec![],
-            uplink_limit_bps: 100_000_000,
-            stage_executable: None,
+            uplink_limit_bps: Some(100_000_000),
+            stage_command: None,
             replica_file: None,
             exit_file: None,
             clock_skew: None,
             whip_state_directory: None,
-            track_order_file: None,
-            lateness_file: None,
+            timeline_file: None,
             trace_file: None,
         }
     }

@@ -98,7 +98,7 @@ async fn invalid_options_are_refused_by_name() {
     for (options, expected_text) in [
         (HostOptions { listen_address, ..valid.clone() }, &*listen_address.to_string()),
         (HostOptions { advertised_addresses, ..valid.clone() }, "address=0.0.0.0:7000"),
-        (HostOptions { uplink_limit_bps: 25, ..valid.clone() }, "uplink_limit_bps=25"),
+        (HostOptions { uplink_limit_bps: Some(25), ..valid.clone() }, "uplink_limit_bps=25"),
         (HostOptions { invitation, ..valid }, r#"director_url="localhost:7400""#),
     ] {
         let error = Host::start(options).await.err().unwrap().to_string();

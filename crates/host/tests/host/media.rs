@@ -227,6 +227,7 @@ async fn readers_get_thousands_of_edits_without_a_frame_and_on_frames_in_full_or
         target: Some(target),
         operation: EditOperation::Crop(Region::default()),
         verdict: Verdict::Accepted { target },
+        min_target: None,
     }));
     for mut connection in [alice_connection, bob_connection] {
         connection.admit_host(snapshot.clone()).await;
@@ -238,7 +239,8 @@ async fn readers_get_thousands_of_edits_without_a_frame_and_on_frames_in_full_or
         let TrackEdits { track, edits } = serde_json::from_slice(&message).unwrap();
         assert_eq!((&*track, edits.len()), ("alice/camera", 65));
     }
-    let _replies = start_encoder(alice.open_socket(PUBLISH_PATH).await, true);
+    let _replies =
+        start_encoder(alice.open_socket(&format!("{PUBLISH_PATH}?format=opaque")).await, true);
     for (path, expected_count) in [("/v1/frames", 3000), ("/v1/frames?edits=merged", 65)] {
         let frame = read_frame(&mut bob.open_socket(path).await).await;
         assert_eq!(frame.edits.len(), expected_count, "path={path}");

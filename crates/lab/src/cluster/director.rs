@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::Context;
 use trackmesh_client::DirectorClient;
 use trackmesh_protocol::keys::Secret;
+use trackmesh_support::DirectorUrls;
 
 use super::{Launcher, Node, ReservedPort, reserve_port};
 
@@ -19,7 +21,12 @@ pub struct DirectorNode {
 }
 
 pub struct DirectorGroup {
+    /// Empty if the group runs elsewhere.
     pub replicas: Vec<DirectorNode>,
+    /// The address of each replica.
+    pub addresses: Vec<SocketAddr>,
+    /// The key pin of a group that needs TLS.
+    pin: Option<String>,
     /// The administrator token.
     pub token: Secret,
     pub client: DirectorClient,
@@ -69,7 +76,29 @@ impl DirectorGroup {
         futures_util::future::try_join_all(readiness).await?;
         let urls = replicas.iter().map(|replica| &replica.api_url);
         let client = DirectorClient::new(urls, token.clone())?;
-        Ok(Self { replicas, token, client })
+        let addresses = replicas.iter().map(|replica| replica.port.address).collect();
+        Ok(Self { replicas, addresses, pin: None, token, client })
+    }
+
+    /// Describes a group that runs elsewhere.
+    pub fn connect(urls: &[String], token: Secret) -> anyhow::Result<Self> {
+        let DirectorUrls { urls: parsed_urls, pin } = DirectorUrls::parse_list(urls)?;
+        let mut addresses = Vec::new();
+        for url in parsed_urls {
+            let address = url.socket_addrs(|| None).ok().and_then(|list| list.into_iter().next());
+            addresses.push(address.with_context(|| format!("cannot resolve director_url={url}"))?);
+        }
+        let (client, pin) =
+            (DirectorClient::new(urls, token.clone())?, pin.map(|pin| pin.to_string()));
+        Ok(Self { replicas: Vec::new(), addresses, pin, token, client })
+    }
+
+    /// Returns the URL of a replica, or of a proxy to one, at `address`.
+    pub fn format_url(&self, address: SocketAddr) -> String {
+        match &self.pin {
+            Some(pin) => format!("https://{address}#{pin}"),
+            None => format!("http://{address}"),
+        }
     }
 
     /// Returns a URL that opens the crew console with the administrator token.
@@ -78,7 +107,7 @@ impl DirectorGroup {
     }
 
     pub fn list_urls(&self) -> Vec<String> {
-        self.replicas.iter().map(|replica| replica.api_url.clone()).collect()
+        self.addresses.iter().map(|address| self.format_url(*address)).collect()
     }
 }
 

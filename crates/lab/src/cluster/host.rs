@@ -22,6 +22,8 @@ pub struct HostSettings {
     /// If `None`, the host measures its uplink.
     pub uplink_limit_bps: Option<u64>,
     pub trace: bool,
+    /// Whether [`crate::codec_model`] replaces the media stage.
+    pub uses_codec_model: bool,
 }
 
 pub struct HostNode {
@@ -55,6 +57,9 @@ impl HostNode {
         options.extend(settings.uplink_limit_bps.map(|bps| ("uplink-limit", format!("{bps}bps"))));
         options.extend(settings.director_urls.into_iter().map(|url| ("director", url)));
         options.extend(trace_path.clone().map(|path| ("trace-file", path)));
+        if settings.uses_codec_model {
+            options.push(("stage-subcommand", "lab run-codec-model".to_owned()));
+        }
         let api_url = format!("http://{}", api_port.address);
         Ok(Self {
             node: launcher.create_node(&settings.node_name, &["host"], &options),

@@ -134,6 +134,7 @@ async fn start_hosts(
             director_urls: director_urls.clone(),
             uplink_limit_bps: Some(options.uplink_limit_bps),
             trace: false,
+            uses_codec_model: false,
         };
         director_urls.rotate_left(1);
         let mut host = HostNode::create(launcher, settings)?;

@@ -7,6 +7,7 @@ mod host;
 mod idle;
 mod node;
 pub(crate) mod operating_system;
+mod pool;
 mod port;
 
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ pub use node::Node;
 pub use operating_system::Signal;
 #[cfg(target_os = "linux")]
 pub use operating_system::execute_as_child;
+pub use pool::PoolNode;
 pub use port::{ReservedPort, reserve_port};
 
 /// The binary that the nodes run, and the directory for their data, secrets and logs.

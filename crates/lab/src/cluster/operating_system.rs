@@ -132,23 +132,27 @@ pub fn count_socket_drops(_addresses: &[std::net::SocketAddr]) -> Option<u64> {
     None
 }
 
-/// Returns the local ports of the IPv4 TCP sockets of a running process.
+/// Returns the local ports of the IPv4 TCP sockets of each process, in this network namespace.
 #[cfg(target_os = "linux")]
-pub fn list_tcp_ports(pid: u32) -> Option<Vec<u16>> {
+pub fn list_tcp_ports(pids: &[Option<u32>]) -> Vec<Vec<u16>> {
     use procfs::process::{FDTarget, Process};
-    let process = Process::new(pid as i32).ok()?;
-    let inodes: Vec<_> = (process.fd().ok()?.flatten())
-        .filter_map(|descriptor| match descriptor.target {
-            FDTarget::Socket(inode) => Some(inode),
-            _ => None,
-        })
-        .collect();
-    let sockets = process.tcp().ok()?.into_iter().filter(|socket| inodes.contains(&socket.inode));
-    Some(sockets.map(|socket| socket.local_address.port()).collect())
+    let sockets = procfs::net::tcp().into_iter().flatten();
+    let ports: std::collections::HashMap<_, _> =
+        sockets.map(|socket| (socket.inode, socket.local_address.port())).collect();
+    let list_ports = |pid: &Option<u32>| {
+        let descriptors = pid.and_then(|pid| Process::new(pid as i32).ok()?.fd().ok());
+        (descriptors.into_iter().flatten().flatten())
+            .filter_map(|descriptor| match descriptor.target {
+                FDTarget::Socket(inode) => ports.get(&inode).copied(),
+                _ => None,
+            })
+            .collect()
+    };
+    pids.iter().map(list_ports).collect()
 }
 
 /// The sockets of a process are listed only on Linux.
 #[cfg(not(target_os = "linux"))]
-pub fn list_tcp_ports(_pid: u32) -> Option<Vec<u16>> {
-    None
+pub fn list_tcp_ports(_pids: &[Option<u32>]) -> Vec<Vec<u16>> {
+    Vec::new()
 }

@@ -86,7 +86,9 @@ impl<'a> Driver<'a> {
         host: &'a RosterHost,
     ) -> Result<Self> {
         let mut invitation: Invitation = host.invitation.0.parse()?;
-        invitation.override_director_urls(&environment.roster.director_urls);
+        let roster = &environment.roster;
+        let site_urls = roster.site_director_urls.get(host.site);
+        invitation.override_director_urls(site_urls.unwrap_or(&roster.director_urls));
         let director = DirectorLink::start(KnownReplicas::open(&invitation, None)?);
         let config = HostConfig {
             session: invitation.session,
@@ -95,7 +97,7 @@ impl<'a> Driver<'a> {
             private_key: PrivateKey(host.invitation.compute_hash().0),
             instance: InstanceId(0),
             addresses: Vec::new(),
-            uplink_limit_bps: host.uplink_limit_bps,
+            uplink_limit_bps: Some(host.uplink_limit_bps),
             seed: rand::random(),
             process_history: Default::default(),
             trace: false,

@@ -15,13 +15,15 @@ use crate::workload::{Action, DRAIN_US, Workload};
 
 pub const ROSTER_FILE_NAME: &str = "control-hosts.roster";
 /// Ends with the format version.
-const MAGIC: &[u8] = b"trackmesh-roster 2\n";
+const MAGIC: &[u8] = b"trackmesh-roster 3\n";
 
 /// Times are workload times.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Roster {
     /// Unless empty, replaces the URLs in the invitations.
     pub director_urls: Vec<String>,
+    /// Unless empty, replaces `director_urls` for the hosts of each site.
+    pub site_director_urls: Vec<Vec<String>>,
     pub(super) end_us: i64,
     pub(super) site_delays_us: Vec<Vec<i64>>,
     /// The lower index first.
@@ -57,11 +59,11 @@ pub(super) struct Outage {
     pub keeps_connection_open: bool,
 }
 
-/// The hosts whose index is `index` modulo `count`.
+/// One of `count` parts of a run. Of the control hosts, it has those with `index` modulo `count`.
 #[derive(Clone, Copy, Debug)]
 pub struct Shard {
     pub(crate) index: u32,
-    count: u32,
+    pub(crate) count: u32,
 }
 
 impl Shard {
@@ -99,6 +101,7 @@ impl Roster {
         }
         Ok(Self {
             director_urls: Vec::new(),
+            site_director_urls: Vec::new(),
             end_us: workload.end_us + DRAIN_US,
             site_delays_us: workload.network.site_delays_us.clone(),
             unreachable_pairs: workload.network.unreachable_pairs.iter().copied().collect(),

@@ -18,7 +18,10 @@ use trackmesh_client::{DirectorClient, HostClient};
 
 use self::machine_recorder::MachineRecorder;
 pub use self::node_supervisor::{SupervisedNode, list_manual_conditions};
-pub use self::reference_clock::{serve_reference_clock, wait_for_announced_start};
+pub(crate) use self::reference_clock::ReferenceClient;
+pub use self::reference_clock::{
+    serve_reference_clock, sleep_until_announced_start, wait_for_announced_start,
+};
 use crate::control_hosts::{ControlHosts, ROSTER_FILE_NAME, Roster, Shard};
 use crate::playback::{self, Playback, Progress, ProgressCallback};
 use crate::workload::{DRAIN_US, Workload};
@@ -38,6 +41,21 @@ pub fn find_host(workload: &Workload, name: &str) -> anyhow::Result<HostIndex> {
     })
 }
 
+/// Has no timeout, because an operator may still be starting the hosts.
+pub(crate) async fn wait_until_hosts_joined(
+    client: &DirectorClient,
+    sessions: impl Iterator<Item = &str>,
+    on_progress: ProgressCallback,
+) {
+    for session in sessions {
+        while let Err(error) = playback::check_hosts_joined(client, session).await {
+            let message = format!("waiting for the hosts to join: {error:#}");
+            on_progress(Progress { time_us: None, verbose: false, message });
+            tokio::time::sleep(JOIN_POLL_INTERVAL).await;
+        }
+    }
+}
+
 /// Each method that consumes the player writes one recording file.
 pub struct Player<'a> {
     workload: &'a Workload,
@@ -54,6 +72,11 @@ impl<'a> Player<'a> {
         output_directory: &'a Path,
         on_progress: ProgressCallback,
     ) -> anyhow::Result<Self> {
+        let has_pool = !workload.pool_machines.is_empty();
+        anyhow::ensure!(
+            !has_pool,
+            "remove pool_machines, and run `trackmesh relay` on each machine"
+        );
         let machine = MachineRecorder::connect(reference).await?;
         Ok(Self { workload, output_directory, on_progress, machine })
     }
@@ -97,7 +120,10 @@ impl<'a> Player<'a> {
         let start_at_us = match start_at_us {
             Some(start_at_us) => start_at_us,
             None => {
-                self.wait_until_hosts_joined(client).await;
+                let sessions = self.workload.sessions.iter();
+                let sessions = sessions.filter(|session| session.start_us.is_none());
+                let names = sessions.map(|session| session.name.as_str());
+                wait_until_hosts_joined(client, names, self.on_progress).await;
                 self.machine.announce_start(START_DELAY_US).await?
             }
         };
@@ -145,17 +171,6 @@ impl<'a> Player<'a> {
             node_supervisor::supervise_node(&playback, supervised).await
         };
         self.machine.write_records_during(writer, run_node).await
-    }
-
-    /// Has no timeout, because an operator may still be starting the hosts.
-    async fn wait_until_hosts_joined(&self, client: &DirectorClient) {
-        for session in self.workload.sessions.iter().filter(|session| session.start_us.is_none()) {
-            while let Err(error) = playback::check_hosts_joined(client, session).await {
-                let message = format!("waiting for the hosts to join: {error:#}");
-                (self.on_progress)(Progress { time_us: None, verbose: false, message });
-                tokio::time::sleep(JOIN_POLL_INTERVAL).await;
-            }
-        }
     }
 
     async fn create_playback(&self, start_at_us: i64) -> anyhow::Result<Arc<Playback>> {

@@ -44,7 +44,7 @@ pub async fn serve_reference_clock(socket: UdpSocket) -> std::io::Result<()> {
     }
 }
 
-pub(super) struct ReferenceClient {
+pub(crate) struct ReferenceClient {
     address: SocketAddr,
     socket: UdpSocket,
     clock: HarnessClock,
@@ -121,6 +121,14 @@ impl ReferenceClient {
 /// the clock at `reference`.
 pub async fn wait_for_announced_start(reference: &str) -> anyhow::Result<i64> {
     ReferenceClient::connect(reference, HarnessClock::start()).await?.wait_for_start_time().await
+}
+
+/// Returns at that start time.
+pub async fn sleep_until_announced_start(reference: &str) -> anyhow::Result<()> {
+    let client = ReferenceClient::connect(reference, HarnessClock::start()).await?;
+    let start_at_us = client.wait_for_start_time().await?;
+    client.clock.sleep_until(start_at_us - client.measure_offset().await?.offset_us).await;
+    Ok(())
 }
 
 #[cfg(test)]

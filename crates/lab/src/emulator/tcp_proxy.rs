@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -80,6 +81,7 @@ async fn forward_connection(
         condition.clone(),
         |link| link.delay_to_server,
         |length| count_client_bytes(tcp::compute_segment_bytes(length)),
+        false,
     );
     let to_client = forward_bytes(
         server_reader,
@@ -87,17 +89,22 @@ async fn forward_connection(
         condition,
         |link| link.delay_to_client,
         |length| count_client_bytes(tcp::compute_acknowledgement_bytes(length)),
+        true,
     );
     tokio::try_join!(to_server, to_client).map(drop)
 }
 
+/// Fails if `reader` ends on a blocked link before `is_established`, which the first forwarded byte
+/// sets. Otherwise the abandoned attempts of 4,000 hosts would exhaust the file descriptors.
 async fn forward_bytes(
     mut reader: ReadHalf<'_>,
     mut writer: WriteHalf<'_>,
     mut condition: watch::Receiver<LinkCondition>,
     get_delay: fn(&LinkCondition) -> Duration,
     on_read: impl Fn(usize),
+    is_established: bool,
 ) -> io::Result<()> {
+    let is_established = &AtomicBool::new(is_established);
     let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
     let read_condition = condition.clone();
     let read_chunks = async move {
@@ -108,7 +115,10 @@ async fn forward_bytes(
             let due_at = Instant::now() + get_delay(&read_condition.borrow());
             sender.send((due_at, buffer[..length].to_vec())).await.map_err(io::Error::other)?;
         }
-        Ok(())
+        match read_condition.borrow().blocked && !is_established.load(Ordering::Relaxed) {
+            true => Err(io::ErrorKind::ConnectionAborted.into()),
+            false => Ok(()),
+        }
     };
     let write_chunks = async move {
         loop {
@@ -119,6 +129,7 @@ async fn forward_bytes(
             if due_at > Instant::now() {
                 sleep_until(due_at).await;
             }
+            is_established.store(true, Ordering::Relaxed);
             writer.write_all(&bytes).await?;
         }
     };

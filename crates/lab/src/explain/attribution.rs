@@ -1,11 +1,17 @@
 //! Follows one frame from a receiver back to its publisher, and divides its delay among causes.
 
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
 use trackmesh_host_core::TraceEvent;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 
 use super::trace_index::{Completion, FrameKey, Skip, TraceIndex};
 use super::{DelayBreakdown, DelayCause, FrameExplanation, GapExplanation, Hop, HopEvent};
+
+/// The minimum would select the errors of the link's clock.
+const PROPAGATION_PERCENTILE: usize = 5;
 
 /// A frame that a host other than its publisher received in full.
 pub(super) struct Receipt {
@@ -59,6 +65,21 @@ impl TraceIndex {
             && times_us.is_some_and(|(previous_us, next_us)| {
                 next_us - previous_us < DELIVERY_DEADLINE.as_micros() as i64
             })
+    }
+
+    /// Returns a low percentile of the time on each path, by the names of its sender and receiver.
+    pub fn estimate_propagation_ms(&self) -> BTreeMap<(String, String), f64> {
+        let mut estimates_ms = BTreeMap::new();
+        for trace in self.hosts.values() {
+            let paths = trace.completions.values();
+            let paths = paths.map(|it| (it.sender, it.received_age_us - it.sent_age_us));
+            for (sender, mut times_us) in paths.into_group_map() {
+                let index = times_us.len() * PROPAGATION_PERCENTILE / 100;
+                let time_ms = to_milliseconds(*times_us.select_nth_unstable(index).1);
+                estimates_ms.insert((self.get_host_name(sender), trace.name.clone()), time_ms);
+            }
+        }
+        estimates_ms
     }
 
     pub fn list_skips(&self) -> Vec<(HostId, &Skip)> {
@@ -169,6 +190,9 @@ impl TraceIndex {
                     if *stream == key.stream && *supplier == sender)
         });
         let mut delays_us = vec![(DelayCause::Path, completion.received_age_us - sent_us)];
+        if upstream.is_some_and(|upstream| upstream.sender == sender) {
+            delays_us.push((DelayCause::Stage, ready_us));
+        }
         match request {
             Some((requested_us, _)) => delays_us.extend([
                 (DelayCause::Detection, requested_us - ready_us),

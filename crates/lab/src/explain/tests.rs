@@ -107,3 +107,16 @@ fn unusable_input_names_its_cause() {
         assert!(message.contains(expected), "message={message:?}, expected {expected:?}");
     }
 }
+
+#[test]
+fn the_typical_delay_includes_the_time_in_the_publisher() {
+    use DelayCause::*;
+    let directory = write_trace_files([
+        vec![(0, create_publication(0)), (0, create_completion(0, 0, 15, 15))],
+        vec![(25, create_completion(0, 0, 20, 40))],
+    ]);
+    let explanation = explain_frames(&[directory.path().into()], &ALL_FRAMES).unwrap();
+    let summary = &explanation.classes[&FrameClass::Keyframe];
+    assert_eq!(summary.typical_delay_ms, [(Stage, 15.0), (Queue, 5.0), (Path, 20.0)].into());
+    assert_eq!((summary.typical_hop_count, summary.typical_propagation_ms), (1.0, 20.0));
+}

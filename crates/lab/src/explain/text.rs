@@ -4,15 +4,19 @@ use std::fmt::{Display, Formatter, Result};
 
 use itertools::Itertools;
 
-use super::{DelayBreakdown, Explanation, FrameExplanation};
+use super::{DelayBreakdown, Explanation, FrameClass, FrameExplanation};
 
 impl Display for Explanation {
     fn fmt(&self, output: &mut Formatter) -> Result {
+        writeln!(output, "Mean delay of the fastest 90%, in ms")?;
+        for (class, summary) in &self.classes {
+            let total = format_total(*class, &summary.typical_delay_ms);
+            let (hop_count, path_ms) = (summary.typical_hop_count, summary.typical_propagation_ms);
+            writeln!(output, "  {total}; {hop_count:.1} hops with {path_ms:.0} of propagation")?;
+        }
         writeln!(output, "Mean delay of the slowest 1%, in ms")?;
         for (class, summary) in &self.classes {
-            let total_ms: f64 = summary.tail_delay_ms.values().sum();
-            let causes = format_breakdown(&summary.tail_delay_ms);
-            writeln!(output, "  {:11} {total_ms:4.0} = {causes}", class.to_string())?;
+            writeln!(output, "  {}", format_total(*class, &summary.tail_delay_ms))?;
         }
         let repair = &self.repair;
         writeln!(
@@ -52,6 +56,11 @@ impl Display for FrameExplanation {
         }
         Ok(())
     }
+}
+
+fn format_total(class: FrameClass, breakdown: &DelayBreakdown) -> String {
+    let total_ms: f64 = breakdown.values().sum();
+    format!("{:11} {total_ms:4.0} = {}", class.to_string(), format_breakdown(breakdown))
 }
 
 fn format_breakdown(breakdown: &DelayBreakdown) -> String {

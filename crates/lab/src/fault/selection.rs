@@ -147,6 +147,10 @@ impl VictimSelector {
         let mut replicas = 0..workload.replica_count;
         let replica = match *victim {
             Victim::AllReplicas => return Some(replicas.collect()),
+            Victim::LeaderSite => {
+                let (sites, leader) = (&workload.replica_sites, view.leader?);
+                return Some(replicas.filter(|replica| sites[*replica] == sites[leader]).collect());
+            }
             Victim::Replica(replica) => replica,
             Victim::Leader => view.leader?,
             Victim::Follower => replicas
@@ -184,6 +188,9 @@ impl VictimSelector {
                 let purpose = if excluded.is_empty() { "fault victim" } else { "fault peer" };
                 candidates.choose(&mut derive_random(workload.seed, purpose, fault.index))
             }
+            Victim::LargestUplink => find_maximum(&|host| {
+                workload.network.access_links[host as usize].uplink_bps as usize
+            }),
             Victim::Previous => self.previous_victim,
             Victim::BackupOfPrevious => {
                 let parent = self.previous_victim?;
@@ -202,6 +209,7 @@ impl VictimSelector {
             }
             Victim::Replica(_)
             | Victim::Leader
+            | Victim::LeaderSite
             | Victim::Follower
             | Victim::AllReplicas
             | Victim::Group(_) => None,

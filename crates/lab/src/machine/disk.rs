@@ -45,8 +45,11 @@ impl FileDevice {
                 }
             }
         }
-        tracing::warn!(stored_bytes, dropped_bytes, "a power loss interrupted a sync");
-        Ok(())
+        // The process stops next, possibly before the thread that writes the log has run.
+        let line = format!(
+            "a power loss interrupted a sync stored_bytes={stored_bytes} dropped_bytes={dropped_bytes}\n"
+        );
+        io::stderr().write_all(line.as_bytes())
     }
 }
 

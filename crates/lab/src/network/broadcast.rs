@@ -14,6 +14,7 @@ pub(super) struct Broadcast {
     /// Meets the same cap, stalls and faults as `flow`, but none of the host's datagrams.
     reference_flow: CubicFlow,
     reference_bottleneck: Bottleneck,
+    sent_ip_bytes: u64,
     next_sample_us: i64,
     records: Vec<Record>,
 }
@@ -25,6 +26,7 @@ impl Uplink {
             flow: CubicFlow::new(start_us, payload_bps),
             reference_flow: CubicFlow::new(start_us, payload_bps),
             reference_bottleneck: Bottleneck::default(),
+            sent_ip_bytes: 0,
             next_sample_us: start_us + SAMPLE_INTERVAL_US,
             records: Vec::new(),
         }));
@@ -37,11 +39,22 @@ impl Uplink {
         broadcast.map_or_else(Vec::new, |broadcast| std::mem::take(&mut broadcast.records))
     }
 
+    /// Returns the IP bytes that the broadcast has sent, as its machine's interface counts them.
+    pub fn count_broadcast_bytes(&self) -> u64 {
+        self.broadcast.as_ref().map_or(0, |broadcast| broadcast.sent_ip_bytes)
+    }
+
     /// Runs both flows until `now_us`, under the current faults.
     pub(super) fn advance_broadcast(&mut self, now_us: i64) {
         let Some(mut broadcast) = self.broadcast.take() else { return };
-        let Broadcast { flow, reference_flow, reference_bottleneck, next_sample_us, records } =
-            &mut *broadcast;
+        let Broadcast {
+            flow,
+            reference_flow,
+            reference_bottleneck,
+            sent_ip_bytes,
+            next_sample_us,
+            records,
+        } = &mut *broadcast;
         // A fault that names a peer does not concern the broadcast.
         let rate_bps = self.compute_conditions(self.host, MTU_BYTES).uplink_bps;
         loop {
@@ -60,11 +73,13 @@ impl Uplink {
                 break;
             }
             let release_us = self.find_release_time(time_us);
-            let (flow, bottleneck) = match flow.poll_timeout() == time_us {
+            let is_shared = flow.poll_timeout() == time_us;
+            let (flow, bottleneck) = match is_shared {
                 true => (&mut *flow, &mut self.bottleneck),
                 false => (&mut *reference_flow, &mut *reference_bottleneck),
             };
             flow.handle_timeout(|| {
+                *sent_ip_bytes += if is_shared { MTU_BYTES as u64 } else { 0 };
                 bottleneck.enqueue_packet(release_us, MTU_BYTES, rate_bps, self.link.queue_us)
             });
         }

@@ -7,6 +7,7 @@ use anyhow::{Context, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use trackmesh_checker::{ChangeOutcome, Event, HostIndex, SessionIndex};
 use trackmesh_client::{ClientError, DirectorClient};
+use trackmesh_protocol::api::ChangeRequest;
 use trackmesh_protocol::api::InvitationRequest;
 use trackmesh_protocol::keys::Secret;
 
@@ -84,7 +85,7 @@ async fn attempt_change(
 ) -> ChangeOutcome {
     let index = change.effect.change;
     let client = client.clone().with_idempotency_key(format!("lab-change-{index}"));
-    let request = change.operations.clone().into();
+    let request = ChangeRequest { end_edits: true, ..change.operations.clone().into() };
     recorder.record_event(Event::ChangeSubmitted(Box::new(change.effect.clone())));
     let outcome = match client.submit_change(session, &request).await {
         Ok(response) => ChangeOutcome::Saved { version: response.version },

@@ -7,7 +7,9 @@ mod host;
 mod observation;
 mod poll_schedule;
 mod publisher;
+mod reader;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use trackmesh_client::DirectorClient;
 use trackmesh_protocol::api::PlanView;
+use trackmesh_protocol::time::SessionTimestamp;
 
 pub(crate) use changes::create_sessions;
 pub(crate) use clock_filter::ClockSample;
@@ -56,6 +59,8 @@ pub struct Playback {
     /// The harness time of the workload's time 0.
     pub start_us: i64,
     pub hosts: Vec<HostState>,
+    /// By track: the timestamp and number of each recent frame of a test pattern, oldest first.
+    clip_frames: Vec<Mutex<VecDeque<(SessionTimestamp, u32)>>>,
     /// By session: the latest reply to `GET /plan`.
     pub plans: Vec<Mutex<Option<PlanView>>>,
     pub delivered_frame_count: AtomicU64,
@@ -73,6 +78,7 @@ impl Playback {
     ) -> Arc<Self> {
         Arc::new(Self {
             hosts: workload.hosts.iter().map(|_| HostState::default()).collect(),
+            clip_frames: workload.tracks.iter().map(|_| Mutex::default()).collect(),
             plans: workload.sessions.iter().map(|_| Mutex::default()).collect(),
             workload: workload.clone(),
             recorder,

@@ -11,7 +11,6 @@ use trackmesh_checker::{
 };
 use trackmesh_client::DirectorClient;
 use trackmesh_protocol::api::{DegradedSubscription, PlanView, RouteView};
-use trackmesh_protocol::plan::DegradationCause;
 
 use super::Playback;
 use super::poll_schedule::PollSchedule;
@@ -83,14 +82,13 @@ pub(crate) async fn observe_plan(
 /// Fails unless the plan of `session` has the publisher and subscriber of every subscription.
 pub(crate) async fn check_hosts_joined(
     client: &DirectorClient,
-    session: &Session,
+    session: &str,
 ) -> anyhow::Result<()> {
-    let plan = client.get_plan(&session.name).await?;
+    let plan = client.get_plan(session).await?;
     let inactive_count = plan.degradations.inactive.len();
     ensure!(
         plan.version > 0 && inactive_count == 0,
-        "session={:?} has {inactive_count} inactive subscriptions",
-        session.name
+        "session={session:?} has {inactive_count} inactive subscriptions"
     );
     Ok(())
 }
@@ -133,7 +131,7 @@ pub(crate) fn describe_dormant_shortfalls(
     plan: &PlanView,
 ) -> Event {
     let subscriptions = (plan.degradations.inactive.iter())
-        .filter(|entry| entry.cause == DegradationCause::UplinkCapacity)
+        .filter(|entry| entry.may_lack_capacity)
         .filter_map(|entry| {
             workload.sessions[session as usize].find_subscription(&entry.host, &entry.track)
         });

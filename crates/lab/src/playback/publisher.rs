@@ -17,6 +17,8 @@ use crate::workload::{FrameSource, Track};
 
 /// Frames that wait for a host that does not read. Later ones are dropped, so capture continues.
 const QUEUE_CAPACITY: usize = 64;
+/// Exceeds the frames that a stalled reader can have buffered.
+const MAX_CLIP_FRAME_HISTORY: usize = 4096;
 
 type EncodedFrame = (PublishMetadata, Vec<u8>);
 
@@ -58,6 +60,13 @@ impl Encoder<'_> {
                 last_timestamp_us = (captured_at_us + offset_us).max(last_timestamp_us + 1);
                 SessionTimestamp(last_timestamp_us as u64)
             });
+            if let Some(timestamp) = timestamp_us.filter(|_| self.track.clip.is_some()) {
+                let mut frames = self.playback.clip_frames[frame.track as usize].lock();
+                if frames.len() == MAX_CLIP_FRAME_HISTORY {
+                    frames.pop_front();
+                }
+                frames.push_back((timestamp, frame.index));
+            }
             let mut queued = false;
             if timestamp_us.is_some() {
                 let metadata = PublishMetadata { keyframe: frame.keyframe, timestamp_us };
@@ -76,7 +85,10 @@ impl Encoder<'_> {
         mut queue: mpsc::Receiver<EncodedFrame>,
     ) {
         loop {
-            let connection = self.client.open_publisher(&self.track.local_name, rendition).await;
+            let connection = self
+                .client
+                .open_publisher(&self.track.local_name, rendition, !self.track.has_pictures)
+                .await;
             // A live encoder discards what it captured while it was disconnected.
             while queue.try_recv().is_ok() {}
             if let Ok((writer, feedback)) = connection {

@@ -19,6 +19,8 @@ use crate::workload::Workload;
 
 /// A shard has one thread, which this many hosts load to less than half.
 const HOSTS_PER_SHARD: usize = 1000;
+/// Each host applies every change of its session, whose cost grows with that session's hosts.
+const HOST_PAIRS_PER_SHARD: usize = 30_000;
 const START_FILE_NAME: &str = "control-hosts.start";
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,14 +39,20 @@ impl ControlShards {
         workload: &Workload,
         launcher: &Launcher,
         invitations: &[Secret],
+        site_director_urls: Vec<Vec<String>>,
     ) -> anyhow::Result<Self> {
         let [roster_path, start_path] =
             [ROSTER_FILE_NAME, START_FILE_NAME].map(|name| launcher.directory().join(name));
-        Roster::new(workload, invitations)?.write_file(&roster_path)?;
+        let mut roster = Roster::new(workload, invitations)?;
+        roster.site_director_urls = site_director_urls;
+        roster.write_file(&roster_path)?;
         let recording_directory = tempfile::TempDir::with_prefix("trackmesh-shards-")?;
         let socket = tokio::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let host_count = workload.hosts.len() - workload.count_daemon_hosts();
-        let shard_count = host_count.div_ceil(HOSTS_PER_SHARD);
+        let sessions = &workload.sessions[workload.count_daemon_sessions()..];
+        let pair_count: usize = sessions.iter().map(|session| session.hosts.len().pow(2)).sum();
+        let shard_count =
+            host_count.div_ceil(HOSTS_PER_SHARD).max(pair_count.div_ceil(HOST_PAIRS_PER_SHARD));
         let mut nodes = Vec::new();
         for index in 0..shard_count {
             let options = [
@@ -73,7 +81,8 @@ impl ControlShards {
         let sessions = workload.sessions[workload.count_daemon_sessions()..].iter();
         for session in sessions.filter(|session| session.start_us.is_none()) {
             if let Some(node) = self.nodes.first_mut() {
-                node.wait_until_ready(async || check_hosts_joined(client, session).await).await?;
+                node.wait_until_ready(async || check_hosts_joined(client, &session.name).await)
+                    .await?;
             }
         }
         Ok(())

@@ -146,6 +146,7 @@ impl Deployment {
             Phase::Start => self.active_faults.push(fault.clone()),
             Phase::End => self.active_faults.retain(|other| other.index != fault.index),
         }
+        self.site_proxies.apply_partitions(&self.active_faults);
         for (links, host) in self.director_links.iter().zip(0..) {
             for (replica, link) in links.iter().enumerate() {
                 let mut faults = self.active_faults.iter();
@@ -188,16 +189,16 @@ impl Deployment {
         phase: Phase,
     ) -> anyhow::Result<()> {
         use FaultKind::*;
-        let replica = &mut self.directors.replicas[index];
+        // A group that runs elsewhere has its partition applied there.
+        let Some(replica) = self.directors.replicas.get_mut(index) else { return Ok(()) };
         replica.node.apply_fault(kind, phase)?;
         match (kind, phase) {
-            (DirectorPartition, Phase::Start) => {
-                self.replica_network.isolate_replica(index, replica.node.pid())
-            }
+            (DirectorPartition, Phase::Start) => self.replica_network.isolate_replica(index),
             (DirectorPartition, Phase::End) => self.replica_network.reconnect_replica(index),
             (_, Phase::End) => replica.node.end_data_loss(kind, &replica.data_directory)?,
             _ => {}
         }
+        self.replica_network.identify_replicas(&self.directors);
         Ok(())
     }
 }

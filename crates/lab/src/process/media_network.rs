@@ -44,22 +44,27 @@ impl Sender {
 pub struct MediaNetwork {
     senders: Vec<Mutex<Sender>>,
     downlinks: Vec<Mutex<Downlink>>,
+    /// The pool machines follow the hosts.
+    host_count: usize,
 }
 
 impl MediaNetwork {
     pub fn new(workload: &Workload) -> Self {
-        let config = Arc::new(workload.network.clone());
-        let hosts = 0..workload.count_daemon_hosts() as u32;
+        let (mut config, host_count) = (workload.network.clone(), workload.count_daemon_hosts());
+        config.access_links.truncate(host_count);
+        config.access_links.extend(workload.pool_machines.iter().map(|machine| machine.link));
+        let (hosts, config) = (0..config.access_links.len() as u32, Arc::new(config));
         let create_sender = |host| {
             let mut uplink = Uplink::new(config.clone(), host, workload.seed);
             if let Some(Broadcast { bitrate_bps, start_us: None }) =
-                workload.hosts[host as usize].broadcast
+                workload.hosts[..host_count].get(host as usize).and_then(|host| host.broadcast)
             {
                 uplink.start_broadcast(0, bitrate_bps);
             }
             Mutex::new(Sender { uplink, latest_sent_at_us: 0, sent_bytes: Vec::new() })
         };
         Self {
+            host_count,
             senders: hosts.clone().map(create_sender).collect(),
             downlinks: hosts.map(|host| Mutex::new(Downlink::new(&config, host))).collect(),
         }
@@ -67,7 +72,7 @@ impl MediaNetwork {
 
     /// `origin_us` is the harness time of the workload's time 0.
     pub fn schedule_late_broadcasts(&self, workload: &Workload, origin_us: i64) {
-        for (sender, host) in self.senders.iter().zip(&workload.hosts) {
+        for (sender, host) in self.senders[..self.host_count].iter().zip(&workload.hosts) {
             if let Some(Broadcast { bitrate_bps, start_us: Some(start_us) }) = host.broadcast {
                 sender.lock().uplink.start_broadcast(origin_us + start_us, bitrate_bps);
             }
@@ -109,16 +114,20 @@ impl MediaNetwork {
         self.senders[host].lock().add_sent_bytes(time_us, ip_bytes);
     }
 
+    pub fn count_sent_bytes(&self, sender: usize) -> u64 {
+        self.senders[sender].lock().sent_bytes.iter().sum()
+    }
+
     pub fn count_recent_bytes(&self, now_us: i64) -> Vec<u64> {
         let first_bucket = ((now_us - RECENT_INTERVAL_US).max(0) / BUCKET_US) as usize;
-        self.senders
+        self.senders[..self.host_count]
             .iter()
             .map(|sender| sender.lock().sent_bytes.iter().skip(first_bucket).sum())
             .collect()
     }
 
     pub fn record_wire_bytes(&self, recorder: &Recorder) {
-        for (sender, host) in self.senders.iter().zip(0..) {
+        for (sender, host) in self.senders[..self.host_count].iter().zip(0..) {
             for (&ip_bytes, end_bucket) in sender.lock().sent_bytes.iter().zip(1..) {
                 let event = Event::WireSent { host, interval_us: BUCKET_US as u32, ip_bytes };
                 recorder.record_event_at(end_bucket * BUCKET_US, event);

@@ -4,8 +4,11 @@ mod control_shards;
 mod deployment;
 mod faults;
 mod media_network;
+mod pool;
 mod replica_network;
 mod report;
+mod shared_group;
+mod site_proxies;
 mod supervisor;
 mod trace_import;
 
@@ -21,8 +24,9 @@ use trackmesh_checker::Recording;
 use self::deployment::Deployment;
 pub use self::media_network::MediaNetwork;
 pub use self::report::HarnessReport;
+pub use self::shared_group::SharedGroup;
 use self::supervisor::Supervisor;
-use crate::cluster::Launcher;
+use crate::cluster::{HostNode, Launcher};
 use crate::playback::{
     Playback, Progress, ProgressCallback, spawn_crew_clients, spawn_host_clients,
 };
@@ -47,6 +51,8 @@ pub struct ProcessOptions {
     pub trace: bool,
     /// Whether the hosts keep publishing, unrecorded, from the end of the workload until a signal.
     pub keep_running: bool,
+    /// If `None`, the engine starts its own replicas.
+    pub shared_group: Option<SharedGroup>,
     pub on_progress: ProgressCallback,
 }
 
@@ -82,21 +88,31 @@ async fn play_workload(
     let traced =
         options.trace || thresholds.any(|threshold| threshold.metric.ends_with("_duplicates"));
 
-    let (replica_count, host_count) = (workload.replica_count, workload.count_daemon_hosts());
+    let shared_group = options.shared_group.as_ref();
+    let replica_count = if shared_group.is_some() { 0 } else { workload.replica_count };
+    let host_count = workload.count_daemon_hosts();
     report_setup(format!("starting {replica_count} director and {host_count} host processes"));
     if host_count < workload.hosts.len() {
         report_setup(format!("starting {} control hosts", workload.hosts.len() - host_count));
     }
     let recorder = Recorder::new(HarnessClock::start());
     let launcher = Launcher::create(&options.executable, &options.directory)?;
-    let mut deployment = Deployment::start(workload, &launcher, &recorder, traced).await?;
+    let mut deployment =
+        Deployment::start(workload, &launcher, &recorder, traced, shared_group).await?;
     deployment.wait_for_plans(workload).await?;
     deployment.prepare_faults(workload)?;
     let (track_count, duration_s) = (workload.tracks.len(), workload.end_us / 1_000_000);
     report_setup(format!("all hosts joined; playing {track_count} tracks for {duration_s} s"));
-    report_setup(format!("crew console: {}", deployment.directors.format_console_url()));
-
-    let start_us = recorder.clock.now_us() + START_DELAY_US;
+    let start_us = match shared_group {
+        Some(group) => {
+            let client = &deployment.directors.client;
+            group.agree_on_start_time(recorder.clock, client, options.on_progress).await?
+        }
+        None => {
+            report_setup(format!("crew console: {}", deployment.directors.format_console_url()));
+            recorder.clock.now_us() + START_DELAY_US
+        }
+    };
     deployment.control_shards.announce_start_time(&recorder, start_us)?;
     deployment.media_network.schedule_late_broadcasts(workload, start_us);
     let playback = Playback::new(workload, recorder.clone(), start_us, options.on_progress);
@@ -109,6 +125,13 @@ async fn play_workload(
     deployment.media_network.record_broadcasts(&recorder);
     let mut recording = None;
     if options.keep_running {
+        if let Some(host) = deployment.hosts.iter().find(|host| host.node.pid().is_some()) {
+            let HostNode { node, api_url, token, .. } = host;
+            report_setup(format!(
+                "what {} broadcasts: {api_url}/compositor?token={}",
+                node.name, token.0
+            ));
+        }
         report_setup("the show continues; press Ctrl-C to end it and see the verdict".to_owned());
         expects_signal.set(true);
         recording = Some(continue_unrecorded(&deployment.media_network, &recorder).await?);
@@ -116,6 +139,7 @@ async fn play_workload(
     clients.shutdown().await;
 
     deployment.record_plan_rejections(&recorder)?;
+    let pool_machines = deployment.describe_pool_machines().await;
     let emulator = deployment.udp_proxy.stop_forwarding()?;
     deployment.hosts.iter_mut().for_each(|host| host.node.kill_process());
     deployment.control_shards.import_recordings(&recorder).await?;
@@ -128,7 +152,13 @@ async fn play_workload(
         playback.max_capture_lateness_us.load(Ordering::Relaxed) as f64 / 1e3;
     Ok((
         recording,
-        HarnessReport { emulator, capture_lateness_max_ms, traced, unsupported_conditions },
+        HarnessReport {
+            emulator,
+            capture_lateness_max_ms,
+            traced,
+            unsupported_conditions,
+            pool_machines,
+        },
     ))
 }
 

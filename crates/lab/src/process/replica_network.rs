@@ -1,49 +1,69 @@
-//! Proxies between director replicas that can isolate a replica in both directions.
+//! Proxies between director replicas that delay their connections, and can isolate a replica in
+//! both directions.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use tokio::sync::watch;
+use trackmesh_director::runtime_thread::RuntimeThread;
 
+use super::site_proxies::create_link;
+use crate::cluster::DirectorGroup;
 use crate::cluster::operating_system::list_tcp_ports;
 use crate::emulator::{LinkCondition, TcpProxy};
+use crate::workload::Workload;
 
 const QUEUE_CAPACITY: usize = 4096;
 
 struct Connection {
     client_port: u16,
+    /// `None` until a lookup has found `client_port`.
+    client_replica: Option<usize>,
     server_replica: usize,
     condition: watch::Sender<LinkCondition>,
 }
 
 enum Update {
     Connected(Connection),
-    /// The replica's process ID identifies the connections that it opened.
-    Isolated(usize, Option<u32>),
+    /// The process ID of each running replica, which identifies the connections that it opens.
+    Processes(Vec<Option<u32>>),
+    Isolated(usize),
     Reconnected(usize),
 }
 
-/// Blocks the connections of isolated replicas until `updates` is closed. Needs its own thread,
-/// because `list_tcp_ports` can block for over 100 ms, which would delay the run's frames.
-fn apply_updates(updates: Receiver<Update>, list_tcp_ports: impl Fn(u32) -> Option<Vec<u16>>) {
-    let (mut connections, mut isolated_replicas) = (Vec::new(), BTreeMap::new());
+/// Sets the conditions of the connections until `updates` is closed. `links` is indexed by the
+/// client's replica, then the server's. Needs its own thread, because `list_tcp_ports` can block
+/// for over 100 ms, which would delay the run's frames.
+fn apply_updates(
+    updates: Receiver<Update>,
+    links: Vec<Vec<LinkCondition>>,
+    list_tcp_ports: impl Fn(&[Option<u32>]) -> Vec<Vec<u16>>,
+) {
+    let (mut connections, mut pids, mut isolated) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let has_delays = links.iter().flatten().any(|link| *link != LinkCondition::default());
     while let Ok(first_update) = updates.recv() {
         for update in std::iter::once(first_update).chain(updates.try_iter()) {
             match update {
                 Update::Connected(connection) => connections.push(connection),
-                Update::Isolated(replica, pid) => _ = isolated_replicas.insert(replica, pid),
-                Update::Reconnected(replica) => _ = isolated_replicas.remove(&replica),
+                Update::Processes(current_pids) => pids = current_pids,
+                Update::Isolated(replica) => _ = isolated.insert(replica),
+                Update::Reconnected(replica) => _ = isolated.remove(&replica),
             }
         }
         connections.retain(|connection| !connection.condition.is_closed());
-        let pids = isolated_replicas.values().flatten();
-        let isolated_ports: Vec<_> =
-            pids.filter_map(|&pid| list_tcp_ports(pid)).flatten().collect();
-        for connection in &connections {
-            let blocked = isolated_replicas.contains_key(&connection.server_replica)
-                || isolated_ports.contains(&connection.client_port);
-            connection.condition.send_modify(|link| link.blocked = blocked);
+        let needs_lookup = (has_delays || !isolated.is_empty())
+            && connections.iter().any(|connection| connection.client_replica.is_none());
+        let ports = if needs_lookup { list_tcp_ports(&pids) } else { Vec::new() };
+        for Connection { client_port, client_replica, server_replica, condition } in
+            &mut connections
+        {
+            *client_replica =
+                client_replica.or(ports.iter().position(|ports| ports.contains(client_port)));
+            let blocked = isolated.contains(server_replica)
+                || client_replica.is_some_and(|replica| isolated.contains(&replica));
+            let link = client_replica.map(|replica| links[replica][*server_replica]);
+            condition.send_replace(LinkCondition { blocked, ..link.unwrap_or_default() });
         }
     }
 }
@@ -51,19 +71,27 @@ fn apply_updates(updates: Receiver<Update>, list_tcp_ports: impl Fn(u32) -> Opti
 pub(super) struct ReplicaNetwork {
     proxies: Vec<TcpProxy>,
     updates: SyncSender<Update>,
+    /// Keeps the run's frames from delaying the proxies.
+    thread: RuntimeThread,
 }
 
 impl ReplicaNetwork {
-    pub fn start() -> Self {
-        Self::start_with_lookup(list_tcp_ports)
+    pub fn start(workload: &Workload) -> std::io::Result<Self> {
+        let (sites, get_delay_us) =
+            (&workload.replica_sites, |from, to| workload.get_backbone_delay_us(from, to));
+        let list_links = |client: &usize| {
+            sites.iter().map(|server| create_link(*client, *server, get_delay_us)).collect()
+        };
+        Self::start_with_lookup(sites.iter().map(list_links).collect(), list_tcp_ports)
     }
 
     fn start_with_lookup(
-        list_tcp_ports: impl Fn(u32) -> Option<Vec<u16>> + Send + 'static,
-    ) -> Self {
+        links: Vec<Vec<LinkCondition>>,
+        list_tcp_ports: impl Fn(&[Option<u32>]) -> Vec<Vec<u16>> + Send + 'static,
+    ) -> std::io::Result<Self> {
         let (updates, receiver) = sync_channel(QUEUE_CAPACITY);
-        std::thread::spawn(move || apply_updates(receiver, list_tcp_ports));
-        Self { proxies: Vec::new(), updates }
+        std::thread::spawn(move || apply_updates(receiver, links, list_tcp_ports));
+        Ok(Self { proxies: Vec::new(), updates, thread: RuntimeThread::start("replica-proxies")? })
     }
 
     /// Returns the address that the replica advertises.
@@ -80,10 +108,16 @@ impl ReplicaNetwork {
             let client_port = client_address.port();
             send_update(
                 &updates,
-                Update::Connected(Connection { client_port, server_replica, condition }),
+                Update::Connected(Connection {
+                    client_port,
+                    client_replica: None,
+                    server_replica,
+                    condition,
+                }),
             );
             receiver
         };
+        let _context = self.thread.handle.enter();
         let proxy =
             TcpProxy::start((Ipv4Addr::LOCALHOST, 0).into(), address, watch_condition, drop)?;
         let advertised_address = proxy.address;
@@ -91,8 +125,14 @@ impl ReplicaNetwork {
         Ok(advertised_address)
     }
 
-    pub fn isolate_replica(&self, replica: usize, pid: Option<u32>) {
-        send_update(&self.updates, Update::Isolated(replica, pid));
+    /// Call it whenever a replica's process has started.
+    pub fn identify_replicas(&self, directors: &DirectorGroup) {
+        let pids = directors.replicas.iter().map(|replica| replica.node.pid());
+        send_update(&self.updates, Update::Processes(pids.collect()));
+    }
+
+    pub fn isolate_replica(&self, replica: usize) {
+        send_update(&self.updates, Update::Isolated(replica));
     }
 
     pub fn reconnect_replica(&self, replica: usize) {

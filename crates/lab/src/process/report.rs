@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::pool::PoolMachineReport;
 use crate::emulator::EmulatorReport;
 
 /// Above this lateness, the results show the test machine's load as well as the product.
@@ -20,6 +21,8 @@ pub struct HarnessReport {
     pub traced: bool,
     /// The parts of the scenario that only the simulator applies.
     pub unsupported_conditions: Vec<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub pool_machines: Vec<PoolMachineReport>,
 }
 
 impl fmt::Display for HarnessReport {
@@ -38,6 +41,15 @@ impl fmt::Display for HarnessReport {
         {
             formatter
                 .write_str("\nThis machine was overloaded, which adds delay. Try fewer --hosts.")?;
+        }
+        for PoolMachineReport { name, session_count, sent_ip_bytes, cpu_seconds, rss_mib } in
+            &self.pool_machines
+        {
+            let sent_megabytes = sent_ip_bytes / 1_000_000;
+            write!(
+                formatter,
+                "\nPool {name}: {session_count} sessions, {sent_megabytes} MB sent, {cpu_seconds:.1} CPU-s, {rss_mib:.0} MiB"
+            )?;
         }
         if !self.unsupported_conditions.is_empty() {
             let conditions = self.unsupported_conditions.join("; ");

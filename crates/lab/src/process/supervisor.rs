@@ -7,7 +7,7 @@ use trackmesh_checker::{Event, Process};
 use trackmesh_client::DirectorClient;
 
 use super::deployment::Deployment;
-use crate::fault::{ClusterView, Fault, FaultKind, Phase, VictimSelector};
+use crate::fault::{ClusterView, Fault, FaultKind, Phase, Victim, VictimSelector};
 use crate::playback::{Playback, describe_plan, list_backups, observe_leader, observe_plan};
 use crate::workload::{Action, DRAIN_US};
 
@@ -59,6 +59,8 @@ impl<'a> Supervisor<'a> {
         while self.next_sample_us <= time_us {
             self.playback.sleep_until(self.next_sample_us).await;
             self.sample_processes();
+            let period_us = self.next_sample_us - SAMPLE_INTERVAL_US + 1..=self.next_sample_us;
+            self.deployment.supervise_pool_machines(self.playback, period_us);
             self.deployment.media_network.record_broadcasts(&self.playback.recorder);
             if self.next_sample_us > 0 && self.next_sample_us % PROGRESS_INTERVAL_US == 0 {
                 let frame_count = self.playback.delivered_frame_count.load(Ordering::Relaxed);
@@ -83,7 +85,10 @@ impl<'a> Supervisor<'a> {
 
     async fn start_fault(&mut self, fault: &Fault) -> anyhow::Result<()> {
         let mut view = ClusterView::default();
-        if !fault.kind.targets_director() {
+        // A request for each link would spread the start of a cut between two groups over seconds.
+        let names_link =
+            matches!((&fault.victim, &fault.peer), (Victim::Host(_), Some(Victim::Host(_))));
+        if !fault.kind.targets_director() && !names_link {
             view = self.observe_routes(fault).await;
         }
         if fault.kind.targets_director() || fault.kind == FaultKind::Partition {
@@ -133,8 +138,8 @@ impl<'a> Supervisor<'a> {
 
     async fn observe_leader(&mut self) {
         let directors = &self.deployment.directors;
-        let clients = directors.replicas.iter().filter_map(|replica| {
-            let client = DirectorClient::new([&replica.api_url], directors.token.clone()).ok()?;
+        let clients = directors.list_urls().into_iter().filter_map(|url| {
+            let client = DirectorClient::new([url], directors.token.clone()).ok()?;
             Some(client.with_timeout(OBSERVATION_TIMEOUT))
         });
         let leader = observe_leader(&self.playback.recorder, &Vec::from_iter(clients)).await;

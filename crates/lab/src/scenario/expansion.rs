@@ -1,25 +1,28 @@
 //! Validates a scenario and builds the hosts, tracks and network of its workload.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::RngExt;
 use trackmesh_checker::{HostIndex, TrackIndex};
-use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::limits::{MAX_FRAME_BYTES, POOL_UPLINK_RANGE_BPS};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::to_microseconds;
 use trackmesh_protocol::units::{Bitrate, HumanDuration};
 use trackmesh_protocol::validation::{validate_name, validate_range};
 
+use super::clips::attach_clips;
+use super::demand::compute_peak_demand_ratio;
 use super::format::from_millis;
 use super::timeline::{TimeScale, Timeline};
 use super::{HostSettings, Overrides, Scenario, SessionSettings, TrackSettings};
 use crate::network::{AccessLink, NetworkConfig};
 use crate::random::derive_random;
 use crate::workload::{
-    Broadcast, Clock, FrameSchedule, FrameSizes, Host, Session, Track, Workload,
+    Broadcast, Clock, FrameSchedule, FrameSizes, Host, PoolMachine, Session, Track, Workload,
 };
 
 const MAX_SESSION_COUNT: usize = 10_000;
+const MAX_DRAW_COUNT: u32 = 2000;
 const MAX_DURATION: HumanDuration = from_millis(24 * 3600 * 1000);
 
 /// Returns `duration` in microseconds, or an error if it exceeds one day.
@@ -51,11 +54,33 @@ impl Session {
 impl Scenario {
     /// Returns the same workload for the same arguments, or the first invalid parameter.
     pub fn expand(&self, seed: u64, overrides: &Overrides) -> Result<Workload> {
-        self.build_workload(seed, overrides)
+        self.draw_workload(seed, overrides)
             .with_context(|| format!("invalid scenario {:?}", self.name))
     }
 
-    fn build_workload(&self, seed: u64, overrides: &Overrides) -> Result<Workload> {
+    fn draw_workload(&self, seed: u64, overrides: &Overrides) -> Result<Workload> {
+        let Some(max_ratio) = self.max_demand_ratio else {
+            return self.build_workload(seed, 0, overrides);
+        };
+        let mut min_ratio = f64::INFINITY;
+        for draw_index in 0..MAX_DRAW_COUNT {
+            let workload = self.build_workload(seed, draw_index, overrides)?;
+            min_ratio = min_ratio.min(compute_peak_demand_ratio(&workload));
+            if min_ratio <= max_ratio {
+                return Ok(workload);
+            }
+        }
+        bail!(
+            "max_demand_ratio={max_ratio} is below {min_ratio:.2}, the lowest of {MAX_DRAW_COUNT} draws"
+        )
+    }
+
+    fn build_workload(
+        &self,
+        seed: u64,
+        draw_index: u32,
+        overrides: &Overrides,
+    ) -> Result<Workload> {
         ensure!(self.version == 1, "version={} is not supported; expected 1", self.version);
         validate_range("replica_count", self.replica_count, 1..=9)?;
         ensure!(!self.sessions.is_empty(), "sessions must not be empty");
@@ -67,9 +92,11 @@ impl Scenario {
             warm_up_us: scale.warm_up_us,
             end_us: scale.end_us,
             replica_count: self.replica_count,
+            replica_sites: self.list_replica_sites()?,
             sessions: Vec::new(),
             hosts: Vec::new(),
             tracks: Vec::new(),
+            pool_machines: self.expand_pool_machines(scale)?,
             network: NetworkConfig { site_delays_us: self.convert_delays()?, ..Default::default() },
             timeline: Vec::new(),
             criteria: self.criteria.clone(),
@@ -82,11 +109,15 @@ impl Scenario {
                 count,
                 1..=MAX_SESSION_COUNT - workload.sessions.len(),
             )?;
-            let prefix = settings.name.as_deref().unwrap_or("show");
-            for index in 0..count {
-                let name = if count == 1 { prefix.to_owned() } else { format!("{prefix}-{index}") };
-                self.add_session(&mut workload, &mut timeline, &name, settings.clone(), overrides)
-                    .with_context(|| format!("session {name:?}"))?;
+            for name in settings.list_names() {
+                self.add_session(
+                    &mut workload,
+                    &mut timeline,
+                    (&name, draw_index),
+                    settings.clone(),
+                    overrides,
+                )
+                .with_context(|| format!("session {name:?}"))?;
             }
         }
         for Session { name, start_us, .. } in &workload.sessions[..workload.count_daemon_sessions()]
@@ -101,6 +132,51 @@ impl Scenario {
         }
         workload.timeline = timeline.into_actions();
         Ok(workload)
+    }
+
+    fn expand_pool_machines(&self, scale: TimeScale) -> Result<Vec<PoolMachine>> {
+        let machines = self.pool_machines.iter().map(|settings| {
+            let (site, uplink_bps) =
+                (settings.site, settings.uplink.map_or(1_000_000_000, |it| it.0));
+            let last_site = self.site_delays_ms.len().saturating_sub(1);
+            validate_range("pool_machines.site", site, 0..=last_site)?;
+            validate_range("pool_machines.uplink", uplink_bps, POOL_UPLINK_RANGE_BPS)?;
+            let link = AccessLink {
+                site,
+                uplink_bps,
+                downlink_bps: None,
+                queue_us: 100_000,
+                mtu: 1500,
+                jitter_us: 2000,
+                loss: 0.001,
+                loss_burst_length: 3.0,
+                duplication: 0.0,
+                reordering: 0.0,
+                stall_share: 0.0,
+            };
+            let hang_us = settings.hang_at.map(|at| scale.convert_time(at)).transpose();
+            Ok(PoolMachine { link, hang_us: hang_us.context("pool_machines.hang_at")? })
+        });
+        machines.collect()
+    }
+
+    fn list_replica_sites(&self) -> Result<Vec<usize>> {
+        let (sites, count) = (&self.replica_sites, self.replica_count);
+        if sites.is_empty() {
+            return Ok(vec![0; count]);
+        }
+        ensure!(
+            sites.len() == count,
+            "replica_sites={sites:?} must have replica_count={count} values"
+        );
+        for site in sites {
+            validate_range(
+                "replica_sites",
+                *site,
+                0..=self.site_delays_ms.len().saturating_sub(1),
+            )?;
+        }
+        Ok(sites.clone())
     }
 
     fn convert_delays(&self) -> Result<Vec<Vec<i64>>> {
@@ -125,7 +201,7 @@ impl Scenario {
         &self,
         workload: &mut Workload,
         timeline: &mut Timeline,
-        name: &str,
+        (name, draw_index): (&str, u32),
         mut settings: SessionSettings,
         overrides: &Overrides,
     ) -> Result<()> {
@@ -134,10 +210,11 @@ impl Scenario {
         let index = workload.sessions.len() as u32;
         let mut activity = timeline.convert_activity(&settings)?;
         if let Some(mut generator) = settings.generator.take() {
-            generator.host_count = overrides.host_count.unwrap_or(generator.host_count);
+            generator.host_count =
+                overrides.host_count.unwrap_or(generator.select_host_count(workload.seed)?);
             (generator.generate_session(
                 workload.seed,
-                index,
+                (index, draw_index),
                 timeline.scale,
                 &mut settings,
                 &mut activity,
@@ -156,10 +233,11 @@ impl Scenario {
                 ..*host
             };
             setup.push(
-                self.add_host(workload, timeline.scale, name, host)
+                self.add_host(workload, timeline.scale, name, host, overrides)
                     .with_context(|| format!("host {name:?}"))?,
             );
         }
+        let first_track_index = workload.tracks.len();
         for (name, track) in &settings.tracks {
             session.tracks.insert(name.clone(), workload.tracks.len() as TrackIndex);
             setup.push(
@@ -185,9 +263,19 @@ impl Scenario {
             workload.network.unreachable_pairs.insert((first.min(second), first.max(second)));
         }
         setup.extend(activity.setup);
+        let layouts = settings.layouts.into_iter();
+        setup.extend(layouts.map(|(host, layout)| Operation::SetLayout { host, layout }));
         session.setup = timeline.add_changes(index, &session, setup, activity.changes)?;
         for edit in activity.edits {
             timeline.add_edit(workload, &session, &edit).context("edits")?;
+        }
+        let has_slots = timeline.has_slots(&session.setup);
+        for track in &mut workload.tracks[first_track_index..] {
+            track.has_pictures = has_slots && track.kind == TrackKind::Video;
+        }
+        if let Some(size) = settings.test_pattern {
+            attach_clips(&mut workload.tracks[first_track_index..], size)
+                .context("test_pattern")?;
         }
         workload.sessions.push(session);
         Ok(())
@@ -200,6 +288,7 @@ impl Scenario {
         scale: TimeScale,
         name: &str,
         settings: HostSettings,
+        overrides: &Overrides,
     ) -> Result<Operation> {
         macro_rules! get_setting {
             ($field:ident) => {
@@ -236,7 +325,11 @@ impl Scenario {
             get_setting!(broadcast).map(|Bitrate(bitrate_bps)| Broadcast { bitrate_bps, start_us });
         let broadcast_bps = broadcast.map_or(0, |broadcast| broadcast.bitrate_bps);
         validate_range("broadcast", broadcast_bps, 0..=link.uplink_bps - 1)?;
-        let uplink_limit = get_setting!(uplink_limit);
+        let mut uplink_limit = get_setting!(uplink_limit);
+        if let (None, Some(Bitrate(reserve_bps))) = (uplink_limit, overrides.uplink_reserve) {
+            validate_range("uplink_reserve", reserve_bps, 0..=link.uplink_bps - 1)?;
+            uplink_limit = Some(Bitrate(link.uplink_bps - reserve_bps));
+        }
         workload.network.access_links.push(link);
         workload.hosts.push(Host {
             name: name.to_owned(),
@@ -264,7 +357,14 @@ impl Scenario {
 }
 
 pub(super) fn create_subscribe_operation(host: &str, track: &str) -> Operation {
-    Operation::Subscribe { host: host.into(), track: track.into(), priority: 0, standby: false }
+    Operation::Subscribe {
+        host: host.into(),
+        track: track.into(),
+        priority: 0,
+        standby: false,
+        quality: Default::default(),
+        bus: Default::default(),
+    }
 }
 
 /// Adds a track to `workload`, and returns the operation that declares it.
@@ -288,6 +388,8 @@ fn add_track(
         bitrate_bps,
         renditions: renditions.clone(),
         rendition_sizes: settings.rendition_sizes.clone(),
+        has_pictures: false,
+        clip: None,
         schedule: build_schedule(workload, settings, kind, bitrate_bps)?,
     });
     Ok(Operation::AddTrack { track: name.to_owned(), kind, bitrate_bps, renditions })

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use trackmesh_checker::{Criteria, PictureSize};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::keyword::deserialize_keyword;
+use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::{HostRole, Rendition, TrackKind};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::{Bitrate, HumanDuration};
@@ -27,11 +28,17 @@ pub struct Scenario {
     pub warm_up: HumanDuration,
     pub duration: HumanDuration,
     pub replica_count: usize,
+    /// The site of each replica. If empty, all are at site 0.
+    pub replica_sites: Vec<usize>,
     /// One-way delay by the sender's site, then the receiver's.
     pub site_delays_ms: Vec<Vec<f64>>,
     pub host_defaults: HostSettings,
     pub sessions: Vec<SessionSettings>,
+    pub pool_machines: Vec<PoolMachineSettings>,
     pub faults: Vec<TimedFault>,
+    /// Generated subscriptions and layouts are drawn again until the session's demand, and each
+    /// publisher's first copies, take at most this share of what broadcasts and faults leave.
+    pub max_demand_ratio: Option<f64>,
     pub criteria: Criteria,
 }
 
@@ -51,13 +58,27 @@ impl Default for Scenario {
             warm_up: from_millis(3000),
             duration: from_millis(30_000),
             replica_count: 3,
+            replica_sites: Vec::new(),
             site_delays_ms: metropolitan_delays_ms.map(Vec::from).into(),
             host_defaults: HostSettings::default(),
             sessions: vec![SessionSettings { generator, ..SessionSettings::default() }],
+            pool_machines: Vec::new(),
             faults: Vec::new(),
+            max_demand_ratio: None,
             criteria: Criteria::default(),
         }
     }
+}
+
+/// A process of `trackmesh relay`, which only the process engine runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct PoolMachineSettings {
+    pub site: usize,
+    /// 1 Gbps if absent.
+    pub uplink: Option<Bitrate>,
+    /// Rounded up to a whole second of the run.
+    pub hang_at: Option<HumanDuration>,
 }
 
 /// An absent value comes from `Scenario::host_defaults`, or else from the reference load.
@@ -100,12 +121,16 @@ pub struct SessionSettings {
     pub carries_media: Option<bool>,
     /// When the hosts join, if not before the run. Only for control hosts.
     pub start_at: Option<HumanDuration>,
+    /// Makes the video real H.264 of this size, which the real media stage processes.
+    pub test_pattern: Option<PictureSize>,
     pub generator: Option<Generator>,
     /// Adds to the generated hosts, or replaces one with the same name. Likewise `tracks`.
     pub hosts: BTreeMap<String, HostSettings>,
     pub tracks: BTreeMap<String, TrackSettings>,
     /// Track names by host name.
     pub subscriptions: BTreeMap<String, Vec<String>>,
+    /// The first layout, by host name.
+    pub layouts: BTreeMap<String, Layout>,
     pub unreachable_pairs: Vec<[String; 2]>,
     pub changes: Vec<TimedChange>,
     pub edits: Vec<TimedEdit>,
@@ -134,6 +159,8 @@ pub struct TrackSettings {
 #[serde(default, deny_unknown_fields)]
 pub struct Generator {
     pub host_count: usize,
+    /// Successive seeds take each count from `host_count` to this one in turn.
+    pub max_host_count: Option<usize>,
     pub private_host_count: usize,
     pub relay_node_count: usize,
     pub relay_node_uplink: Bitrate,
@@ -143,6 +170,8 @@ pub struct Generator {
     pub late_broadcast_share: f64,
     /// The share of the hosts that have the settings of `degraded_host`.
     pub degraded_host_share: f64,
+    /// Replaces `degraded_host_share`.
+    pub degraded_host_count: Option<usize>,
     pub degraded_host: HostSettings,
     pub unreachable_pair_share: f64,
     pub max_clock_offset_ms: u16,
@@ -175,12 +204,14 @@ impl Default for Generator {
     fn default() -> Self {
         Self {
             host_count: 40,
+            max_host_count: None,
             private_host_count: 0,
             relay_node_count: 0,
             relay_node_uplink: Bitrate(500_000_000),
             uplinks: Vec::new(),
             late_broadcast_share: 0.0,
             degraded_host_share: 0.0,
+            degraded_host_count: None,
             degraded_host: HostSettings::default(),
             unreachable_pair_share: 0.0,
             max_clock_offset_ms: Clock::DEFAULT_MAX_ERROR.offset_ms as u16,
@@ -276,8 +307,15 @@ pub struct TimedFault {
     pub victims: Vec<Victim>,
     #[serde(default, deserialize_with = "deserialize_keyword")]
     pub peer: Option<Victim>,
+    /// Replaces `peer`: each victim gets one fault for each of these.
+    #[serde(default, deserialize_with = "deserialize_keyword")]
+    pub peers: Vec<Victim>,
     /// The first session, if absent.
     pub session: Option<String>,
-    /// Replaces `victim`: this share of the hosts of the sessions whose names start with `session`.
+    /// Replaces `session`: one such fault in each.
+    #[serde(default)]
+    pub every_session: bool,
+    /// This share of the hosts of the sessions whose names start with `session`: random ones,
+    /// unless `victim` is `LargestUplink`.
     pub host_share: Option<f64>,
 }

@@ -63,11 +63,18 @@ fn convert_interval(parameter: &str, interval: HumanDuration) -> Result<i64> {
 }
 
 impl Generator {
-    /// Adds the generated entries of the session with index `session` to the explicit ones.
+    pub(super) fn select_host_count(&self, seed: u64) -> Result<usize> {
+        let Some(max_count) = self.max_host_count else { return Ok(self.host_count) };
+        validate_range("max_host_count", max_count, self.host_count..=MAX_HOSTS_PER_SESSION)?;
+        Ok(self.host_count + (seed % (max_count - self.host_count + 1) as u64) as usize)
+    }
+
+    /// Adds the generated entries of the session with index `session` to the explicit ones. Each
+    /// `draw_index` gives other subscriptions and layouts on the same hosts.
     pub(super) fn generate_session(
         &self,
         seed: u64,
-        session: u32,
+        (session, draw_index): (u32, u32),
         scale: TimeScale,
         settings: &mut SessionSettings,
         activity: &mut Activity,
@@ -80,15 +87,18 @@ impl Generator {
         validate_share("scene_change_share", self.scene_change_share)?;
         validate_share("late_broadcast_share", self.late_broadcast_share)?;
         validate_share("degraded_host_share", self.degraded_host_share)?;
+        let degraded_count = self.degraded_host_count.unwrap_or(0);
+        validate_range("degraded_host_count", degraded_count, 0..=self.host_count)?;
         convert_duration("max_director_delay", self.max_director_delay)?;
 
         let hosts = self.draw_host_settings(scale, &mut derive_random(seed, "homes", session));
         self.generate_hosts(hosts, settings, &mut derive_random(seed, "hosts", session));
-        let random = &mut derive_random(seed, "subscriptions", session);
+        let stream = draw_index << 16 | session;
+        let random = &mut derive_random(seed, "subscriptions", stream);
         let mut pools = [TrackKind::Video, TrackKind::Audio]
             .map(|kind| self.generate_tracks(kind, settings, random));
         let mut layouts =
-            LayoutGenerator::new(&self.slots, derive_random(seed, "layouts", session))?;
+            LayoutGenerator::new(&self.slots, derive_random(seed, "layouts", stream))?;
         activity.setup.extend((0..self.host_count).filter_map(|host| {
             layouts.update_layout(format_host_name(host), pools[0].list_track_names(host), false)
         }));
@@ -100,7 +110,9 @@ impl Generator {
     fn draw_host_settings(&self, scale: TimeScale, random: &mut Random) -> Vec<HostSettings> {
         let mut hosts = vec![HostSettings::default(); self.host_count];
         let count_hosts = |share: f64| (self.host_count as f64 * share).round() as usize;
-        hosts[..count_hosts(self.degraded_host_share)].fill(self.degraded_host);
+        let degraded_count =
+            self.degraded_host_count.unwrap_or(count_hosts(self.degraded_host_share));
+        hosts[..degraded_count].fill(self.degraded_host);
         hosts.shuffle(random);
         for host in &mut hosts[..count_hosts(self.late_broadcast_share)] {
             let start_at = scale.declared_duration.0.mul_f64(random.random_range(0.25..0.75));

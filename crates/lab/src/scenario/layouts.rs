@@ -14,7 +14,7 @@ use super::SlotGroup;
 use crate::random::Random;
 use crate::workload::Session;
 
-/// The size of every host's composed picture.
+/// The size of the composed picture of a generated layout.
 const CANVAS: PictureSize = PictureSize { width: 1920, height: 1080 };
 
 pub(super) struct LayoutGenerator {
@@ -33,13 +33,17 @@ impl LayoutGenerator {
             let (column_count, row_count) = (CANVAS.width / width, CANVAS.height / height);
             let width = f64::from(width) / f64::from(CANVAS.width);
             let height = f64::from(height) / f64::from(CANVAS.height);
-            // Each group fills a grid of its own size, on top of the earlier groups.
-            regions.extend((0..u16::from(count)).map(|index| Region {
+            let cells = (0..column_count * row_count).map(|index| Region {
                 x: f64::from(index % column_count) * width,
-                y: f64::from(index / column_count % row_count) * height,
+                y: f64::from(index / column_count) * height,
                 width,
                 height,
-            }));
+            });
+            // Each group fills the free cells of a grid of its own size, and then covers others.
+            let is_free = |cell: &Region| !regions.iter().any(|region| overlaps(region, cell));
+            let free_cells = cells.clone().filter(is_free);
+            let group = Vec::from_iter(free_cells.chain(cells.cycle()).take(count.into()));
+            regions.extend(group);
         }
         Ok(Self { regions, sources: BTreeMap::new(), random })
     }
@@ -66,14 +70,23 @@ impl LayoutGenerator {
         empty_slots.for_each(|source| *source = tracks.pop());
         let slots =
             sources.iter().zip(&self.regions).enumerate().map(|(index, (source, region))| {
-                let (name, source) = (format!("slot-{index}"), source.clone());
-                Slot { name, source, region: *region, crop: None, chroma_key: None, label: None }
+                let (name, source, label) =
+                    (format!("slot-{index}"), source.clone(), source.clone());
+                Slot { name, source, region: *region, crop: None, chroma_key: None, label }
             });
         Some(Operation::SetLayout {
             host,
-            layout: Layout { slots: slots.collect(), background: None },
+            layout: Layout { slots: slots.collect(), ..Layout::default() },
         })
     }
+}
+
+/// Regions that share only an edge do not overlap, whatever the rounding.
+fn overlaps(first: &Region, second: &Region) -> bool {
+    let tolerance = 0.5 / f64::from(CANVAS.width);
+    (first.x + first.width).min(second.x + second.width) - first.x.max(second.x) > tolerance
+        && (first.y + first.height).min(second.y + second.height) - first.y.max(second.y)
+            > tolerance
 }
 
 /// Returns the size of the largest slot in which each host draws each track.
@@ -83,13 +96,14 @@ pub(super) fn list_slot_sizes(
 ) -> BTreeMap<Subscription, PictureSize> {
     let mut sizes = BTreeMap::new();
     for host in manifest.hosts.values() {
+        let canvas = host.layout.get_canvas_size();
         for Slot { source, region, .. } in &host.layout.slots {
             let track = source.as_deref();
             let subscription = track.and_then(|track| session.find_subscription(&host.name, track));
             let Some(subscription) = subscription else { continue };
             let size = PictureSize {
-                width: (region.width * f64::from(CANVAS.width)).round() as u16,
-                height: (region.height * f64::from(CANVAS.height)).round() as u16,
+                width: (region.width * f64::from(canvas.width)).round() as u16,
+                height: (region.height * f64::from(canvas.height)).round() as u16,
             };
             let largest = sizes.entry(subscription).or_insert(size);
             *largest = size.max(*largest);

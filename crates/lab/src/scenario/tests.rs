@@ -5,6 +5,7 @@ use trackmesh_checker::PictureSize;
 use trackmesh_protocol::manifest::TrackKind;
 
 use super::*;
+use crate::control_hosts::Shard;
 use crate::workload::{Action, EditTarget, FrameSource, Workload};
 
 fn expand_text(text: &str) -> Result<Workload> {
@@ -13,12 +14,37 @@ fn expand_text(text: &str) -> Result<Workload> {
 
 #[test]
 fn built_in_scenarios_expand_deterministically() {
-    let overrides = Overrides { host_count: Some(6), duration: Some(Duration::from_secs(5)) };
     for (name, _) in BUILT_IN_SCENARIOS {
+        let overrides = Overrides {
+            // These name the hosts of their two groups.
+            host_count: Some(if name.starts_with("peering-failure") { 24 } else { 6 }),
+            duration: Some(Duration::from_secs(5)),
+            ..Overrides::default()
+        };
         let expand_seed = |seed| Scenario::load(name).unwrap().expand(seed, &overrides).unwrap();
         let workload = expand_seed(1);
         assert!(workload == expand_seed(1) && workload.hosts != expand_seed(2).hosts, "{name}");
     }
+}
+
+#[test]
+fn the_shards_of_the_peak_have_each_session_once_with_its_faults() {
+    let scenario = Scenario::load("agency-peak").unwrap();
+    let select_shard = |index| scenario.clone().select_shard(Shard::new(index, 40).unwrap());
+    let shards = Vec::from_iter((0..40).map(|index| select_shard(index).unwrap()));
+    let mut names = Vec::from_iter(shards.iter().flat_map(Scenario::list_session_names));
+    let mut expected_names = scenario.list_session_names();
+    names.sort();
+    expected_names.sort();
+    assert_eq!((names.len(), &names), (150, &expected_names));
+    let sessions = shards.iter().flat_map(|shard| &shard.sessions);
+    let host_counts = sessions.map(|session| session.generator.as_ref().unwrap().host_count);
+    assert_eq!(host_counts.sum::<usize>(), 4000);
+
+    let workload = shards[2].expand(1, &Overrides::default()).unwrap();
+    assert_eq!((workload.sessions.len(), workload.list_faults().count()), (4, 9));
+    let error = Scenario::load("fleet").unwrap().select_shard(Shard::new(0, 2).unwrap());
+    assert!(error.unwrap_err().to_string().contains("faults[0] with kind=director_crash"));
 }
 
 #[test]
@@ -109,6 +135,8 @@ fn errors_name_the_parameter() {
             "slots.width=0",
         ),
         ("site_delays_ms = [[1, 2]]", "site_delays_ms[0]"),
+        ("replica_sites = [0, 1]", "replica_sites=[0, 1]"),
+        ("replica_sites = [0, 1, 5]", "replica_sites=5"),
         ("hostcount = 3", "hostcount"),
         ("faults = [{ at = '1s', kind = 'hang', victim.host = 'absent' }]", "host=\"absent\""),
         ("faults = [{ at = '1s', kind = 'hang', victim = 'leader' }]", "victim=Leader"),
@@ -185,4 +213,49 @@ fn a_quarter_of_the_hosts_go_live_in_mid_show_and_half_are_on_wifi() {
     let conditions = links.map(|link| (link.jitter_us, link.loss > 0.01, link.stall_share > 0.0));
     let expected = [(20, (2000, false, false)), (20, (15_000, true, true))];
     assert_eq!(conditions.sorted().dedup_with_count().collect_vec(), expected);
+}
+
+#[test]
+fn the_small_show_has_4_to_8_hosts_whose_demand_fits_only_after_redrawing() {
+    let scenario = Scenario::load("real-show-small").unwrap();
+    let unrestricted = Scenario { max_demand_ratio: None, ..scenario.clone() };
+    let compute_peak_ratio = |scenario: &Scenario| {
+        let ratios = (0..5).map(|seed| {
+            let workload = scenario.expand(seed, &Overrides::default()).unwrap();
+            assert_eq!(workload.hosts.len() as u64, 4 + seed);
+            let links = workload.network.access_links.iter();
+            assert_eq!(links.filter(|link| link.stall_share > 0.0).count(), 2);
+            demand::compute_peak_demand_ratio(&workload)
+        });
+        ratios.fold(0.0, f64::max)
+    };
+    assert!(compute_peak_ratio(&scenario) <= 0.75 && compute_peak_ratio(&unrestricted) > 0.75);
+}
+
+#[test]
+fn the_demand_ratio_counts_first_copies_broadcasts_and_dips() {
+    let text = "faults = [{ at = '1s', kind.uplink_factor = 0.5, victim.host = 'a' }]
+        [[sessions]]
+        hosts = { a = { uplink = '20 Mbps', broadcast = '6 Mbps' }, b = {}, c = {} }
+        tracks.'a/camera' = { kind = 'video', bitrate = '2 Mbps' }
+        subscriptions = { b = ['a/camera'], c = ['a/camera'] }";
+    assert_eq!(demand::compute_peak_demand_ratio(&expand_text(text).unwrap()), 0.53);
+    let error = expand_text(&format!("max_demand_ratio = 0.5\n{text}")).unwrap_err();
+    assert!(format!("{error:#}").contains("max_demand_ratio=0.5 is below 0.53"), "{error:#}");
+}
+
+#[test]
+fn the_regional_outage_hangs_the_25_largest_uplinks() {
+    let workload = expand_built_in("regional-outage");
+    let (victims, survivors): (Vec<_>, Vec<_>) =
+        (workload.hosts.iter().zip(&workload.network.access_links)).partition_map(
+            |(host, link)| {
+                let victim = crate::fault::Victim::Host(host.name.clone());
+                match workload.list_faults().any(|fault| fault.victim == victim) {
+                    true => itertools::Either::Left(link.uplink_bps),
+                    false => itertools::Either::Right(link.uplink_bps),
+                }
+            },
+        );
+    assert!(victims.len() == 25 && victims.iter().min() >= survivors.iter().max());
 }

@@ -186,6 +186,15 @@ impl Timeline {
         Ok(setup)
     }
 
+    /// Returns whether `setup`, or a later change of its session, fills a slot.
+    pub fn has_slots(&self, setup: &ManifestChange) -> bool {
+        !setup.slot_sizes.is_empty()
+            || self.actions.iter().any(|timed_action| {
+                matches!(&timed_action.action, Action::Change(change)
+                    if change.effect.session == setup.effect.session && !change.slot_sizes.is_empty())
+            })
+    }
+
     pub fn add_edit(
         &mut self,
         workload: &Workload,
@@ -220,9 +229,29 @@ impl Timeline {
         Ok(())
     }
 
-    /// Adds one fault, or with `victims` or `host_share` one for each victim.
+    /// Adds one fault, or with `victims`, `host_share` or `peers` one for each victim and peer.
     pub fn add_faults(&mut self, workload: &Workload, settings: &TimedFault) -> Result<()> {
-        let TimedFault { kind, victims, .. } = settings;
+        let TimedFault { kind, victims, peers, .. } = settings;
+        if !peers.is_empty() {
+            ensure!(settings.peer.is_none(), "peers={peers:?} excludes peer");
+            return peers.iter().try_for_each(|peer| {
+                let (peer, peers) = (Some(peer.clone()), Vec::new());
+                self.add_faults(workload, &TimedFault { peer, peers, ..settings.clone() })
+            });
+        }
+        if settings.every_session {
+            ensure!(
+                settings.session.is_none()
+                    && settings.host_share.is_none()
+                    && !kind.targets_director(),
+                "every_session excludes session, host_share and the kinds that apply to replicas"
+            );
+            return workload.sessions.iter().try_for_each(|session| {
+                let session = Some(session.name.clone());
+                let fault = TimedFault { session, every_session: false, ..settings.clone() };
+                self.add_faults(workload, &fault)
+            });
+        }
         if !victims.is_empty() {
             ensure!(
                 settings.victim.is_none() && settings.host_share.is_none(),
@@ -239,15 +268,22 @@ impl Timeline {
         }
         ensure!(*kind != FaultKind::Partition, "kind={kind} needs victims");
         let Some(share) = settings.host_share else { return self.add_fault(workload, settings) };
-        ensure!(settings.victim.is_none(), "host_share={share} excludes victim");
+        ensure!(
+            matches!(settings.victim, None | Some(Victim::LargestUplink)),
+            "host_share={share} excludes each victim except largest_uplink"
+        );
         let prefix = settings.session.as_deref().unwrap_or_default();
-        let hosts: Vec<_> = (workload.hosts.iter())
-            .filter(|host| workload.sessions[host.session as usize].name.starts_with(prefix))
+        let mut hosts: Vec<_> = (workload.hosts.iter().zip(&workload.network.access_links))
+            .filter(|(host, _)| workload.sessions[host.session as usize].name.starts_with(prefix))
             .collect();
         ensure!(!hosts.is_empty(), "no session's name starts with session={prefix:?}");
         let count = (validate_share("host_share", share)? * hosts.len() as f64).ceil();
         let random = &mut derive_random(workload.seed, "fault victims", self.fault_count);
-        hosts.sample(random, count as usize).try_for_each(|host| {
+        if settings.victim.is_some() {
+            hosts.sort_by_key(|(_, link)| std::cmp::Reverse(link.uplink_bps));
+            hosts.truncate(count as usize);
+        }
+        hosts.sample(random, count as usize).try_for_each(|(host, _)| {
             let victim = Some(Victim::Host(host.name.clone()));
             let session = Some(workload.sessions[host.session as usize].name.clone());
             self.add_fault(workload, &TimedFault { victim, session, ..settings.clone() })

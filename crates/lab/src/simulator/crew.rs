@@ -71,6 +71,7 @@ fn create_request(world: &World, session: SessionIndex, idempotency_key: String)
         session,
         author: "simulator".to_owned(),
         idempotency_key: Some(idempotency_key),
+        end_edits: true,
         ..CrewRequest::default()
     }
 }

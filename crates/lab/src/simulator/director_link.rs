@@ -21,8 +21,6 @@ use crate::random::{Random, derive_random};
 const MAX_STARTUP_US: i64 = 50_000;
 /// Of a masked frame with a 16-bit length.
 const WEBSOCKET_HEADER_BYTES: usize = 8;
-/// All replicas are at this site.
-const DIRECTOR_SITE: usize = 0;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct ConnectionId {
@@ -52,7 +50,7 @@ impl ConnectionId {
     pub fn send_to_host(self, world: &mut World, input: ConnectionInput) {
         let network = &world.workload.network;
         let site = network.access_links[self.host as usize].site;
-        let delay_us = network.site_delays_us[DIRECTOR_SITE][site];
+        let delay_us = network.site_delays_us[world.workload.replica_sites[self.replica]][site];
         let input = HostInput::Link(Box::new(LinkInput::Connection(self, input)));
         self.send_input(world, delay_us, Input::Host(self.machine, input));
     }
@@ -60,7 +58,7 @@ impl ConnectionId {
     fn send_to_replica(self, world: &mut World, input: ReplicaInput) {
         let network = &world.workload.network;
         let site = network.access_links[self.host as usize].site;
-        let delay_us = network.site_delays_us[site][DIRECTOR_SITE];
+        let delay_us = network.site_delays_us[site][world.workload.replica_sites[self.replica]];
         self.send_input(world, delay_us, GroupInput::Connection(self, input).into());
     }
 

@@ -3,6 +3,7 @@
 //! Each replica has its own stored log, which decides commits, elections and start-up floors.
 //! Raft's messages are not modelled: an election, a commit and a catch-up are each one step.
 
+mod distance;
 mod election;
 mod replication;
 
@@ -11,8 +12,8 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use trackmesh_checker::Event;
 use trackmesh_director_core::{
-    Action, AwaitedReport, Command, CommandResult, ForwardedReport, Leader, LeaderOutput,
-    PLAN_REJECTION_MESSAGE, PlanOutcome,
+    Action, AwaitedReport, Command, CommandCounter, CommandResult, ForwardedReport, Leader,
+    LeaderOutput, Notice, PLAN_REJECTION_MESSAGE, PlanOutcome, SessionId,
 };
 use trackmesh_protocol::control::Hello;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -24,6 +25,7 @@ use super::storage::{LogId, Storage, Term};
 use super::world::{World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::random::{Random, derive_random};
+use crate::workload::CREW_SITE;
 
 /// One round trip and an fsync, within one site.
 const COMMIT_DELAY_US: i64 = 4000;
@@ -44,6 +46,7 @@ pub(super) enum GroupInput {
     Propose(Proposal),
     Commit { id: LogId, command: Arc<Command>, proposer: Proposer },
     PlanFinished { term: Term, outcome: PlanOutcome },
+    UpdateHosts { index: usize, session: Option<SessionId>, notice: Option<Notice> },
     Timer,
     Heartbeat,
 }
@@ -63,7 +66,12 @@ pub(super) enum Proposer {
 impl Proposal {
     pub fn submit(world: &mut World, action: Action, proposer: Proposer) {
         let deadline_us = world.now_us + REQUEST_TIMEOUT_US;
-        world.schedule_after(0, GroupInput::Propose(Self { action, proposer, deadline_us }));
+        let site = match &proposer {
+            Proposer::Join(id, _) => world.workload.replica_sites[id.replica],
+            Proposer::Crew(_) => CREW_SITE,
+            Proposer::Leader => world.leader_site,
+        };
+        world.send_to_leader(site, GroupInput::Propose(Self { action, proposer, deadline_us }));
     }
 }
 
@@ -88,6 +96,9 @@ pub(super) struct DirectorGroup {
     /// The replicas that apply each entry as it commits, the leader included.
     current_replicas: Vec<usize>,
     election_us: Option<i64>,
+    crew_commands: CommandCounter,
+    /// When the latest entry commits.
+    last_commit_us: i64,
     timer_us: i64,
     backup_time_us: i64,
     random: Random,
@@ -109,6 +120,8 @@ impl DirectorGroup {
             replicas,
             current_replicas: (0..replica_count).collect(),
             election_us: None,
+            crew_commands: CommandCounter::default(),
+            last_commit_us: i64::MIN,
             timer_us: i64::MIN,
             backup_time_us: world.now_us,
             random: derive_random(world.workload.seed, "director group", 0),
@@ -124,6 +137,11 @@ impl DirectorGroup {
                 let is_current = self.current_replicas.contains(&id.replica);
                 self.replicas[id.replica].handle_input(world, id, input, is_current);
                 return Ok(());
+            }
+            (GroupInput::UpdateHosts { index, session, notice }, _) => {
+                if self.replicas[index].is_running() {
+                    self.replicas[index].update_hosts(world, session, notice.as_ref());
+                }
             }
             (GroupInput::Report(report), Some(leader)) => {
                 world.record_director_trace("report", &report)?;
@@ -183,7 +201,14 @@ impl DirectorGroup {
         }
         let command = Arc::new(Command::new(timestamp, action));
         let id = self.append_command(world, command.clone());
-        world.schedule_after(COMMIT_DELAY_US, GroupInput::Commit { id, command, proposer });
+        if let Proposer::Crew(_) = proposer {
+            self.crew_commands.record_command(MonotonicTime(world.now_us));
+            self.look_ahead(world, id);
+        }
+        // Entries commit in order, also when the quorum has just become nearer.
+        let delay_us = COMMIT_DELAY_US + self.get_quorum_round_trip_us(world);
+        self.last_commit_us = self.last_commit_us.max(world.now_us + delay_us);
+        world.schedule_at(self.last_commit_us, GroupInput::Commit { id, command, proposer });
     }
 
     /// `result` is `None` if the proposer cannot know whether `action` takes effect.
@@ -196,8 +221,10 @@ impl DirectorGroup {
     ) {
         match proposer {
             Proposer::Leader => {}
-            Proposer::Crew(request) => world
-                .schedule_after(0, CrewInput::Reply { request, action: action.clone(), result }),
+            Proposer::Crew(request) => world.schedule_after(
+                self.get_leader_delay_us(world, CREW_SITE),
+                CrewInput::Reply { request, action: action.clone(), result },
+            ),
             Proposer::Join(id, hello) => {
                 self.replicas[id.replica].finish_join(world, id, &hello, result)
             }
@@ -220,9 +247,10 @@ impl DirectorGroup {
                     self.propose_action(world, action, Proposer::Leader)
                 }
                 LeaderOutput::Notify(notice) => {
-                    for &index in &self.current_replicas {
-                        self.replicas[index].update_hosts(
+                    for index in self.current_replicas.clone() {
+                        self.update_replica_hosts(
                             world,
+                            index,
                             notice.get_session(),
                             Some(&notice),
                         );
@@ -250,6 +278,9 @@ impl DirectorGroup {
             self.backup_time_us = world.now_us;
             self.replicas.iter_mut().for_each(Replica::back_up_storage);
         }
+        if self.leader.is_some() && world.workload.has_distant_replicas() {
+            self.place_leader(world);
+        }
         if self.leader.is_none() {
             self.poll_floors(world);
             self.run_election(world);
@@ -267,6 +298,10 @@ impl DirectorGroup {
                 replica.leader_contact_us = world.now_us;
                 replica.reject_all_hosts(world);
             }
+        }
+        // The operator confirms a restore at once.
+        if self.leader.is_some() && self.replicas[self.last_leader].state.is_restore_unconfirmed() {
+            self.propose_action(world, Action::ConfirmRestore, Proposer::Leader);
         }
         self.exchange_clocks(world);
         world.schedule_after(HEARTBEAT_INTERVAL_US, GroupInput::Heartbeat);

@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use rand::RngExt;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_host_core::{
-    DeliveredFrame, HostConfig, HostCore, HostEvent, ReadableFrame, ReaderCursor,
+    DeliveredFrame, FrameAnnotations, HostConfig, HostCore, HostEvent, ReadableFrame, ReaderCursor,
 };
 use trackmesh_protocol::control::{InstanceId, Rejection};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -18,7 +18,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 use super::SAMPLE_INTERVAL_US;
 use super::crew::derive_invitation;
 use super::director_link::{DirectorLink, LinkInput};
-use super::uplink_measurement::{BROADCAST_LEAD_US, measure_uplink_limit};
+use super::stage::{FinishedJob, SimulatedStages};
 use super::world::{Input, MachineIndex, World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::network::{Downlink, NetworkConfig, Uplink};
@@ -31,6 +31,8 @@ const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
 const MAX_BACKLOG_LENGTH: usize = 2048;
 /// A stalled reader loses the oldest frames beyond this count.
 const MAX_UNREAD_FRAMES: usize = 2048;
+/// How long a live broadcast has been running when its host's process starts.
+const BROADCAST_LEAD_US: i64 = 2_000_000;
 const MAX_CONSECUTIVE_TIMEOUTS: usize = 16;
 const RECENT_SAMPLE_COUNT: usize = (2_000_000 / SAMPLE_INTERVAL_US) as usize;
 
@@ -40,6 +42,7 @@ pub(super) enum HostInput {
     Datagram(Datagram),
     Link(Box<LinkInput>),
     Frame(CapturedFrame, SessionTimestamp),
+    StageResult(Box<FinishedJob>),
     Timer,
 }
 
@@ -60,6 +63,7 @@ pub(super) struct SimulatedHost {
     /// `None` while no process runs.
     core: Option<Box<HostCore>>,
     director: DirectorLink,
+    stages: SimulatedStages,
     random: Random,
     clock_offset_us: i64,
     timer_us: i64,
@@ -84,6 +88,7 @@ impl SimulatedHost {
             address: (Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + machine), 1024).into(),
             core: None,
             director: DirectorLink::new(world, machine),
+            stages: SimulatedStages::default(),
             random: derive_random(world.workload.seed, "host process", machine),
             clock_offset_us: 0,
             timer_us: i64::MIN,
@@ -108,20 +113,6 @@ impl SimulatedHost {
         world.workload.hosts.get(self.machine as usize)?.broadcast
     }
 
-    fn find_uplink_limit(&mut self, world: &mut World) -> u64 {
-        let settings = &world.workload.hosts[self.index as usize];
-        if !settings.measures_uplink {
-            return settings.uplink_limit_bps;
-        }
-        let broadcast = self.get_broadcast(world);
-        let live = broadcast.filter(|broadcast| broadcast.start_us <= Some(world.now_us));
-        let (broadcast_bps, seed) = (live.map(|live| live.bitrate_bps), self.random.random());
-        let limit_bps =
-            measure_uplink_limit(&self.uplink.config, self.machine, broadcast_bps, seed);
-        self.record_event(world, Event::UplinkLimitMeasured { host: self.index, limit_bps });
-        limit_bps
-    }
-
     fn start_process(&mut self, world: &mut World) {
         let workload = world.workload;
         let settings = &workload.hosts[self.index as usize];
@@ -135,12 +126,13 @@ impl SimulatedHost {
             private_key: PrivateKey(derive_random(workload.seed, "host key", self.index).random()),
             instance: InstanceId(self.machine.into()),
             addresses: vec![self.address],
-            uplink_limit_bps: self.find_uplink_limit(world),
+            uplink_limit_bps: (!settings.measures_uplink).then_some(settings.uplink_limit_bps),
             seed: self.random.random(),
             process_history: Default::default(),
             trace: true,
         };
         self.core = Some(Box::new(HostCore::new(config, self.read_clock(world))));
+        self.stages.end_stages();
         self.backlog.clear();
         self.unread_frames.clear();
         self.cursor = ReaderCursor::default();
@@ -209,7 +201,8 @@ impl SimulatedHost {
             self.pass_to_core(world, input);
             return self.run_core(world);
         }
-        if self.backlog.len() < MAX_BACKLOG_LENGTH || matches!(input, HostInput::Link(_)) {
+        let is_reliable = matches!(input, HostInput::Link(_) | HostInput::StageResult(_));
+        if self.backlog.len() < MAX_BACKLOG_LENGTH || is_reliable {
             self.backlog.push(input);
         }
         Ok(())
@@ -225,12 +218,24 @@ impl SimulatedHost {
                 world.free_payloads.push(datagram.payload);
             }
             HostInput::Link(input) => self.director.handle_input(world, core, now, *input),
+            HostInput::StageResult(job) if self.stages.is_current(&job) => {
+                core.handle_stage_result(now, job.input, job.timestamp, job.result)
+            }
             HostInput::Frame(frame, timestamp) => {
                 let track = &world.workload.tracks[frame.track as usize];
                 let metadata =
                     PublishMetadata { keyframe: frame.keyframe, timestamp_us: Some(timestamp) };
+                let annotations =
+                    FrameAnnotations { is_opaque: !track.has_pictures, ..Default::default() };
                 for (rendition, payload) in frame.encode_payloads(track) {
-                    _ = core.publish_frame(now, &track.local_name, rendition, metadata, &payload);
+                    _ = core.publish_annotated_frame(
+                        now,
+                        &track.local_name,
+                        rendition,
+                        metadata,
+                        &payload,
+                        &annotations,
+                    );
                 }
             }
             _ => {}
@@ -296,10 +301,15 @@ impl SimulatedHost {
         let name = &world.workload.hosts[host as usize].name;
         match event {
             HostEvent::Joined { .. } | HostEvent::EditsChanged(_) => {}
-            // The simulated host has no local readers, and its frames are not H.264.
+            // The simulated host has no local readers, and its sources are never still.
             HostEvent::FramePublished(_)
-            | HostEvent::StageJob { .. }
+            | HostEvent::EarlyFrame { .. }
             | HostEvent::StillPicture { .. } => {}
+            HostEvent::StageJob { input, job } => {
+                let (job, time_us) = self.stages.submit_job(world.now_us, input, &job);
+                let result = HostInput::StageResult(Box::new(job));
+                world.schedule_at(time_us, Input::Host(self.machine, result));
+            }
             HostEvent::ManifestApplied(manifest) => {
                 self.record_event(
                     world,
@@ -353,8 +363,12 @@ impl SimulatedHost {
             if let Some(core) = self.core.as_mut().filter(|_| needs_keyframe) {
                 core.request_keyframe(now, &frame.metadata.track);
             }
-            let event =
-                world.workload.describe_delivery(self.index, &frame.metadata, &frame.payload);
+            let event = world.workload.describe_delivery(
+                self.index,
+                &frame.metadata,
+                &frame.payload,
+                |_, _| None,
+            );
             self.record_event(world, event);
         }
     }
@@ -416,6 +430,10 @@ impl SimulatedHost {
     pub fn record_sent_bytes(&mut self, world: &mut World) {
         world.recording.records.extend(self.uplink.take_broadcast_records(world.now_us));
         let total_bytes = self.uplink.counters().sent_ip_bytes;
+        let now = self.read_clock(world);
+        if let Some(core) = self.core.as_mut().filter(|_| self.pause_count == 0) {
+            core.record_machine_bytes(now, total_bytes + self.uplink.count_broadcast_bytes());
+        }
         let ip_bytes = total_bytes - self.sent_byte_samples[RECENT_SAMPLE_COUNT - 1]
             + std::mem::take(&mut self.director.unrecorded_ip_bytes);
         self.sent_byte_samples.pop_front();

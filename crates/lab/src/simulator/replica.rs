@@ -7,7 +7,7 @@ use anyhow::Result;
 use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
     ClockReport, CommandError, CommandResult, DirectorState, FloorState, ForwardedReport,
-    GroupClock, HostConnection, Notice, RollbackGuard, SessionId, StorageSummary,
+    GroupClock, HostConnection, LeaderPlacement, Notice, RollbackGuard, SessionId, StorageSummary,
     find_proven_timestamp, prepare_hello,
 };
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
@@ -73,6 +73,7 @@ pub(super) struct Replica {
     floor: FloorState<usize, LogId>,
     pub rollback_guard: RollbackGuard,
     pub leader_contact_us: i64,
+    pub placement: LeaderPlacement,
     faults: Vec<FaultKind>,
     connections: BTreeMap<ConnectionId, Connection>,
     /// What arrived during a pause. Hosts stop sending on an unresponsive connection.
@@ -95,6 +96,7 @@ impl Replica {
             floor: FloorState::default(),
             rollback_guard,
             leader_contact_us: world.now_us,
+            placement: LeaderPlacement::default(),
             faults: Vec::new(),
             connections: BTreeMap::new(),
             backlog: Vec::new(),
@@ -225,7 +227,8 @@ impl Replica {
                 });
                 if let Some(report) = report.filter(|_| is_current) {
                     record_measurement(world, &self.state, &report);
-                    world.schedule_after(0, GroupInput::Report(report));
+                    let site = world.workload.replica_sites[id.replica];
+                    world.send_to_leader(site, GroupInput::Report(report));
                 }
                 connection.send_messages(world, &self.state);
             }

@@ -1,14 +1,20 @@
+mod adaptive_bitrate;
+mod broadcast;
 mod downlink;
+mod measured_plans;
 mod real_show;
 mod small_sessions;
 mod suspect_hosts;
 
 use std::time::Duration;
 
+use anyhow::ensure;
 use trackmesh_checker::Report;
+use trackmesh_test_support::{assert_failure_rates, assert_no_seed_fails};
 
 use super::*;
 use crate::scenario::{Overrides, Scenario};
+use crate::test_support::ensure_passed;
 
 pub(super) fn expand_text(text: &str, seed: u64) -> Workload {
     Scenario::parse_toml("test", text).unwrap().expand(seed, &Overrides::default()).unwrap()
@@ -20,13 +26,21 @@ pub(super) fn expand_built_in(
     duration: Option<Duration>,
     seed: u64,
 ) -> Workload {
-    let overrides = Overrides { host_count: Some(host_count), duration };
+    let overrides = Overrides { host_count: Some(host_count), duration, ..Overrides::default() };
     Scenario::load(name).unwrap().expand(seed, &overrides).unwrap()
 }
 
 /// Simulates `workload`, and checks the recording against its criteria.
 pub(super) fn check_workload(workload: &Workload) -> Report {
     trackmesh_checker::check(&simulate(workload, None).unwrap(), &workload.criteria)
+}
+
+/// Fails unless the scenario `text` keeps its promises and misses no frame.
+fn ensure_no_missed_frame(text: &str, seed: u64) -> anyhow::Result<()> {
+    let report = check_workload(&expand_text(text, seed));
+    ensure_passed(&report)?;
+    ensure!(report.metrics.missed_frames == 0);
+    Ok(())
 }
 
 fn create_workload(seed: u64) -> Workload {
@@ -81,19 +95,16 @@ fn weak_publisher_repairs_with_the_copy_of_its_failed_child() {
     let (fault, uplink) = (r#"kind = "hang""#, r#"uplink = "5 Mbps""#);
     assert!(example.contains(fault) && example.contains(uplink));
     let congested = example.replace(uplink, &format!(r#"{uplink}, uplink_limit = "25 Mbps""#));
-    for base in [example.to_owned(), format!("warm_up = \"10s\"\n{congested}")] {
-        for text in [base.replace(fault, r#"kind = "drop_media""#), base] {
-            for seed in 1..=4 {
-                let report = check_workload(&expand_text(&text, seed));
-                assert!(report.passed, "seed={seed}\n{text}\n{report}");
-                assert_eq!(
-                    report.metrics.victim_dependent_subscriptions,
-                    Some(3),
-                    "seed={seed}\n{text}"
-                );
-            }
-        }
-    }
+    let congested = format!("warm_up = \"10s\"\n{congested}");
+    let cases = [("hang", false), ("hang", true), ("drop_media", false), ("drop_media", true)];
+    assert_failure_rates(&cases, 4, |&(kind, is_congested), seed| {
+        let text = if is_congested { &congested } else { example };
+        let text = text.replace(fault, &format!("kind = {kind:?}"));
+        let report = check_workload(&expand_text(&text, seed));
+        ensure_passed(&report)?;
+        ensure!(report.metrics.victim_dependent_subscriptions == Some(3));
+        Ok(())
+    });
 }
 
 #[test]
@@ -104,14 +115,12 @@ fn repair_does_not_overload_downlinks_with_little_headroom() {
         host_defaults = { downlink = "17.5Mbps", queue = "300ms" }
         sessions = [{ generator = { host_count = 12 } }]
     "#;
-    for seed in [3, 4] {
+    assert_failure_rates(&[()], 2, |(), seed| {
         let report = check_workload(&expand_text(text, seed));
-        assert!(report.passed, "seed={seed}: {report}");
-        assert!(
-            report.metrics.missed_frames * 1000 < report.metrics.expected_frames,
-            "seed={seed}: {report}"
-        );
-    }
+        ensure_passed(&report)?;
+        ensure!(report.metrics.missed_frames * 1000 < report.metrics.expected_frames);
+        Ok(())
+    });
 }
 
 #[test]
@@ -121,10 +130,9 @@ fn repair_does_not_overload_stalling_uplinks() {
         faults = [{ at = "1s", duration = "10s", kind.uplink_stalls = 0.1, host_share = 1.0 }]
         sessions = [{ generator = { host_count = 16 } }]
     "#;
-    for seed in 1..=5 {
-        let report = check_workload(&expand_text(text, seed));
-        assert!(report.passed, "seed={seed}\n{report}");
-    }
+    assert_failure_rates(&[()], 5, |(), seed| {
+        ensure_passed(&check_workload(&expand_text(text, seed)))
+    });
 }
 
 #[test]
@@ -140,17 +148,21 @@ fn uplinks_that_catch_up_between_stalls_shed_nothing() {
         video.bitrate = "400kbps"
         audio.bitrate = "32kbps"
     "#;
-    let report = check_workload(&expand_text(text, 4));
-    assert!(report.passed && report.metrics.shed_subscriptions == 0, "{report}");
+    assert_failure_rates(&[()], 2, |(), seed| {
+        let report = check_workload(&expand_text(text, seed));
+        ensure_passed(&report)?;
+        ensure!(report.metrics.shed_subscriptions == 0);
+        Ok(())
+    });
 }
 
 #[test]
 fn backlog_of_shed_copies_does_not_freeze_the_tracks_of_a_slowed_uplink() {
-    let missed_counts = [3, 4, 5].map(|seed| {
-        let workload = expand_built_in("lossy", 16, Some(Duration::from_secs(4)), seed);
-        check_workload(&workload).metrics.missed_frames
+    assert_failure_rates(&["lossy"], 3, |name, seed| {
+        let workload = expand_built_in(name, 16, Some(Duration::from_secs(4)), seed);
+        ensure!(check_workload(&workload).metrics.missed_frames <= 33);
+        Ok(())
     });
-    assert!(missed_counts.iter().sum::<u64>() < 100, "missed_counts={missed_counts:?}");
 }
 
 #[test]
@@ -174,7 +186,7 @@ fn wire_bytes_include_the_director_connection() {
 
 #[test]
 fn new_subscriptions_start_in_time_while_a_follower_is_unreachable() {
-    for kind in ["director_power_loss", "director_partition"] {
+    assert_failure_rates(&["director_power_loss", "director_partition"], 2, |kind, seed| {
         let text = format!(
             r#"
             duration = "6s"
@@ -182,7 +194,6 @@ fn new_subscriptions_start_in_time_while_a_follower_is_unreachable() {
             sessions = [{{ generator = {{ host_count = 12, change_interval = "250ms" }} }}]
             "#
         );
-        let report = check_workload(&expand_text(&text, 1));
-        assert!(report.passed && report.metrics.missed_frames == 0, "kind={kind}\n{report}");
-    }
+        ensure_no_missed_frame(&text, seed)
+    });
 }

@@ -47,6 +47,8 @@ pub(super) struct World<'a> {
     /// The hosts whose removal was submitted.
     pub removed_hosts: BTreeSet<HostIndex>,
     pub control_network: ControlNetwork,
+    /// The site of the latest leader.
+    pub leader_site: usize,
     /// The buffers of handled datagrams. The last ones are still in the CPU cache.
     pub free_payloads: Vec<Vec<u8>>,
     /// Each host is a node, and the directors with their client are the last one.
@@ -69,6 +71,7 @@ impl<'a> World<'a> {
             machine_hosts: (0..workload.hosts.len() as HostIndex).collect(),
             removed_hosts: BTreeSet::new(),
             control_network: ControlNetwork::default(),
+            leader_site: workload.replica_sites[0],
             free_payloads: Vec::new(),
             queue: EventQueue::new(
                 workload.hosts.len() + 1,
@@ -92,6 +95,11 @@ impl<'a> World<'a> {
 
     pub fn schedule_after(&mut self, delay_us: i64, input: impl Into<Input>) {
         self.schedule_at(self.now_us + delay_us, input);
+    }
+
+    /// Delivers `input` from a replica or the crew at `site` to the leader.
+    pub fn send_to_leader(&mut self, site: usize, input: GroupInput) {
+        self.schedule_after(self.workload.get_backbone_delay_us(site, self.leader_site), input);
     }
 
     /// Moves the clock to the next input and returns it, unless it is due after `end_us`.

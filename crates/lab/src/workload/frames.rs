@@ -7,9 +7,12 @@ use serde::Deserialize;
 use trackmesh_checker::{Event, PublishedFrame, TrackIndex};
 use trackmesh_media::synthetic::{MIN_PAYLOAD_BYTES, SyntheticFrame};
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::stage::PictureSize;
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::{Track, Workload};
+use super::{Track, Workload, opus};
+use crate::codec_model::{SOURCE_SIZE, SyntheticPicture};
 use crate::random::{Random, derive_random};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -21,6 +24,12 @@ pub struct FrameSchedule {
     pub sizes: FrameSizes,
     /// Whether a keyframe request restarts the keyframe interval at the next frame.
     pub answers_keyframe_requests: bool,
+}
+
+impl FrameSchedule {
+    pub fn get_frame_interval_us(&self) -> u32 {
+        (1e6 / self.frames_per_second).ceil() as u32
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -115,6 +124,13 @@ impl CapturedFrame {
         let lower = renditions.map(|rendition| (Some(&*rendition.name), rendition.bitrate_bps));
         let encodings = std::iter::once((None, track.bitrate_bps)).chain(lower);
         encodings.zip(0..).map(move |((name, bitrate_bps), rendition)| {
+            let length = (u64::from(self.payload_bytes) * bitrate_bps / track.bitrate_bps) as usize;
+            if let Some(clip) = &track.clip {
+                return (name, clip.frames[track.get_clip_index(clip, self.index)].clone());
+            }
+            if track.has_pictures {
+                return (name, self.build_picture(track, rendition).encode_payload(length));
+            }
             let frame = SyntheticFrame {
                 track: self.track,
                 sequence: self.index.into(),
@@ -122,9 +138,33 @@ impl CapturedFrame {
                 keyframe: self.keyframe,
                 rendition,
             };
-            let length = u64::from(self.payload_bytes) * bitrate_bps / track.bitrate_bps;
-            (name, frame.encode_payload(length as usize))
+            match track.kind {
+                TrackKind::Audio => {
+                    (name, opus::encode_packet(length, |it| frame.encode_payload(it)))
+                }
+                TrackKind::Video => (name, frame.encode_payload(length)),
+            }
         })
+    }
+
+    fn build_picture(self, track: &Track, rendition: u8) -> SyntheticPicture {
+        let size = usize::from(rendition).checked_sub(1).map_or(SOURCE_SIZE, |index| {
+            track.rendition_sizes.get(index).map_or(
+                track.renditions[index].get_max_size(),
+                |size| PictureSize { width: size.width.into(), height: size.height.into() },
+            )
+        });
+        SyntheticPicture {
+            track: self.track,
+            frame: self.index,
+            capture_time_us: self.capture_time_us,
+            frame_interval_us: track.schedule.get_frame_interval_us(),
+            rendition,
+            size,
+            reference_frame: (!self.keyframe).then(|| self.index.wrapping_sub(1)),
+            is_transcoded: false,
+            hidden_region_count: 0,
+        }
     }
 
     /// `timestamp` is `None` if the frame never reached a host.

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use trackmesh_checker::{
-    DeliveredFrame, EditVerdict, Event, HostDeclaration, HostIndex, MediaKind, Payload, Record,
-    SessionIndex, Subscription, TrackDeclaration, TrackIndex,
+    DeliveredFrame, EditVerdict, Event, HostDeclaration, HostIndex, MediaKind, Payload, Picture,
+    PictureSize, Record, SessionIndex, Subscription, TrackDeclaration, TrackIndex,
 };
 use trackmesh_host_core::TraceEvent;
 use trackmesh_media::synthetic::SyntheticFrame;
@@ -13,7 +13,9 @@ use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::TrackId;
 use trackmesh_protocol::manifest::{HostRole, TrackKind};
 
-use super::{Session, Workload};
+use super::{Session, Track, Workload, opus};
+use crate::codec_model::SyntheticPicture;
+use crate::test_pattern::Clip;
 
 /// One in this many received frames is recorded.
 const MEDIA_SAMPLE_INTERVAL: u64 = 16;
@@ -32,6 +34,7 @@ impl Workload {
                 relay_node: host.role == HostRole::Relay,
                 carries_media: host.carries_media,
                 uplink_limit_bps: host.uplink_limit_bps,
+                measures_uplink: host.measures_uplink,
             }))
         });
         let tracks = self.tracks.iter().zip(0..).map(|(track, index)| {
@@ -44,7 +47,7 @@ impl Workload {
                     TrackKind::Video => MediaKind::Video,
                 },
                 bitrate_bps: track.bitrate_bps,
-                frame_interval_us: (1e6 / track.schedule.frames_per_second).ceil() as u32,
+                frame_interval_us: track.schedule.get_frame_interval_us(),
             }))
         });
         let bounds =
@@ -52,28 +55,20 @@ impl Workload {
         let pairs = self.list_unreachable_pairs();
         let pairs = pairs.map(|(host, peer)| Event::PeersUnreachable { host, peer });
         let declarations =
-            sessions.chain(hosts).chain(tracks).chain(pairs).chain(self.list_picture_sizes());
+            sessions.chain(hosts).chain(tracks).chain(pairs).chain(self.list_slot_sizes());
         let events = declarations.map(|event| (0, event)).chain(bounds);
         events.map(|(time_us, event)| Record { time_us, event }).collect()
     }
 
-    /// Declares the sizes of the renditions, and those of the slots after each change.
-    fn list_picture_sizes(&self) -> impl Iterator<Item = Event> {
-        let renditions = self.tracks.iter().zip(0..).flat_map(|(track, index)| {
-            let sizes = track.rendition_sizes.iter().zip(1..);
-            sizes.map(move |(&size, rendition)| Event::RenditionDeclared {
-                track: index,
-                rendition,
-                size,
-            })
-        });
-        renditions.chain(self.list_changes().flat_map(|change| {
+    /// Declares the sizes of the slots after each change.
+    fn list_slot_sizes(&self) -> impl Iterator<Item = Event> {
+        self.list_changes().flat_map(|change| {
             change.slot_sizes.iter().map(|(&subscription, &size)| Event::SlotSizeChanged {
                 change: change.effect.change,
                 subscription,
                 size,
             })
-        }))
+        })
     }
 
     /// A private host links only to relay nodes.
@@ -121,22 +116,31 @@ impl Workload {
         host: HostIndex,
         metadata: &FrameMetadata,
         payload: &[u8],
+        inspect_clip_frame: impl FnOnce(TrackIndex, &Clip) -> Option<Picture>,
     ) -> Event {
         let Some(&track) = self.get_host_session(host).tracks.get(&*metadata.track) else {
             let message = format!("host={host} delivered the unknown track={:?}", metadata.track);
             return Event::HarnessError { message };
         };
-        let content = match SyntheticFrame::decode_payload(payload) {
-            Ok(frame) if frame.track == track && frame.rendition == metadata.rendition => {
-                Payload::Valid { frame: frame.sequence as u32 }
-            }
-            _ if payload.is_empty() => Payload::Empty,
-            _ => Payload::Corrupt,
+        let Track { kind, has_pictures, clip, .. } = &self.tracks[track as usize];
+        let content = if payload.is_empty() {
+            Some(Payload::Empty)
+        } else if let Some(clip) = clip {
+            inspect_clip_frame(track, clip).map(Payload::Picture)
+        } else if *has_pictures {
+            SyntheticPicture::decode_payload(payload)
+                .filter(|picture| (picture.track, picture.rendition) == (track, metadata.rendition))
+                .map(describe_picture)
+        } else {
+            (if *kind == TrackKind::Audio { opus::find_padding(payload) } else { Some(payload) })
+                .and_then(|payload| SyntheticFrame::decode_payload(payload).ok())
+                .filter(|frame| (frame.track, frame.rendition) == (track, metadata.rendition))
+                .map(|frame| Payload::Valid { frame: frame.sequence as u32 })
         };
         Event::FrameDelivered(DeliveredFrame {
             host,
             track,
-            payload: content,
+            payload: content.unwrap_or(Payload::Corrupt),
             payload_bytes: payload.len() as u32,
             incarnation: metadata.incarnation.0,
             sequence: metadata.sequence,
@@ -154,6 +158,18 @@ impl Session {
     pub fn find_subscription(&self, host: &str, track: &str) -> Option<Subscription> {
         Some(Subscription { host: *self.hosts.get(host)?, track: *self.tracks.get(track)? })
     }
+}
+
+fn describe_picture(picture: SyntheticPicture) -> Payload {
+    let SyntheticPicture { frame, size, is_transcoded, hidden_region_count, .. } = picture;
+    let distance = picture.reference_frame.map_or(0, |reference| frame.wrapping_sub(reference));
+    Payload::Picture(Picture {
+        frame,
+        reference_distance: distance.try_into().unwrap_or(u16::MAX),
+        size: PictureSize { width: size.width as u16, height: size.height as u16 },
+        is_transcoded,
+        hidden_region_count,
+    })
 }
 
 pub fn convert_verdict(verdict: Verdict) -> EditVerdict {

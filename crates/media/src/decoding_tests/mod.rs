@@ -5,6 +5,7 @@ mod conversion;
 mod filler;
 mod gain;
 mod perturbation;
+mod silence;
 mod streams;
 
 use std::io::Write;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::stream_lateness::{LatenessCandidates, StreamLateness};
 use super::timeline::{MAX_ARRIVAL_AGE_US, MAX_JUMP_US, Point, Timeline};
+use super::verification::{VerifiedTimeline, find_verified_transit_us};
 use super::{IngestError, SourceFrame};
 
 /// A smaller decrease of a stream's time is jitter, and a larger one a restart.
@@ -49,10 +49,13 @@ struct StreamClock {
     previous_timeline: Option<(u64, i64)>,
     /// The part of the stream's times that may be a delay instead of a pause.
     assumed_pause_us: i64,
-    /// The punctual transit of a discarded timeline or an earlier connection, until the next frame.
+    /// The part of `assumed_pause_us` that a confirmation has covered.
+    confirmed_pause_us: i64,
+    /// The punctual transit of a discarded timeline, until the next frame.
     inherited_transit_us: Option<i64>,
-    /// The time of the first frame since the stream's time last restarted, on any connection.
-    first_decode_time_us: Option<i64>,
+    /// That of the timeline of the latest frame.
+    is_verified: bool,
+    earlier_timeline: Option<VerifiedTimeline>,
 }
 
 #[derive(Default)]
@@ -67,6 +70,8 @@ pub(super) struct EncoderClock {
     pub has_independent_streams: bool,
     /// The session time after the latest step of the session clock, and the sum of its steps.
     clock_step: Option<(i64, i64)>,
+    /// The arrival of the connection's first frame, if that was not mapped.
+    pub discarded_origin: Option<Point>,
 }
 
 impl EncoderClock {
@@ -86,36 +91,22 @@ impl EncoderClock {
         self.clock_step = Some((now.0.cast_signed(), total_us));
     }
 
-    /// Applies the lateness of the candidate that `frame` continues, unless its stream has started.
-    pub fn inherit_lateness(
-        &mut self,
-        now: SessionTimestamp,
-        frame: &SourceFrame,
-        candidates: &LatenessCandidates,
-    ) {
-        let stream = self.streams.entry(frame.stream_index).or_default();
-        if stream.timeline_id.is_none()
-            && let Some(lateness) = candidates.select_record(now, frame.decode_time_us)
-        {
-            stream.inherited_transit_us =
-                Some(lateness.captured_at.0.cast_signed() - lateness.decode_time_us);
-            stream.decode_time_us = lateness.decode_time_us;
-            stream.first_decode_time_us = Some(lateness.decode_time_us - lateness.run_time_us);
-        }
+    pub fn set_earlier_timeline(&mut self, stream_index: usize, earlier: Option<VerifiedTimeline>) {
+        self.streams.entry(stream_index).or_default().earlier_timeline = earlier;
     }
 
-    /// Describes the stream's latest frame.
-    pub fn find_lateness(&self, stream_index: usize) -> Option<StreamLateness> {
-        let timeline = self.timelines.get(&self.find_timeline_id(stream_index)?)?;
-        let StreamClock { decode_time_us, first_decode_time_us, .. } = self.streams[&stream_index];
-        let convert_time = |time_us: i64| SessionTimestamp(time_us.max(0).cast_unsigned());
-        Some(StreamLateness {
-            decode_time_us,
-            captured_at: convert_time(decode_time_us + timeline.punctual_transit_us),
-            arrived_at: convert_time(timeline.frontier.session_us),
-            is_punctual: !timeline.has_lateness(),
-            run_time_us: decode_time_us - first_decode_time_us?,
-        })
+    pub fn find_verified_timeline(&self, stream_index: usize) -> Option<VerifiedTimeline> {
+        let timeline = self.find_timeline(stream_index)?;
+        let StreamClock { decode_time_us, earlier_timeline, .. } = self.streams[&stream_index];
+        if !timeline.is_verified {
+            return Some(earlier_timeline?.with_decode_time(decode_time_us));
+        }
+        Some(VerifiedTimeline::new(timeline.punctual_transit_us, decode_time_us))
+    }
+
+    pub fn confirm_input(&mut self) {
+        self.timelines.values_mut().for_each(Timeline::confirm_input);
+        self.streams.values_mut().for_each(|it| it.confirmed_pause_us = it.assumed_pause_us);
     }
 
     pub fn record_progress(&mut self, now: SessionTimestamp, stream_index: usize, time_us: i64) {
@@ -128,7 +119,9 @@ impl EncoderClock {
     }
 
     pub fn record_assumed_pause(&mut self, stream_index: usize, duration_us: i64) {
-        self.streams.entry(stream_index).or_default().assumed_pause_us = duration_us;
+        let stream = self.streams.entry(stream_index).or_default();
+        stream.assumed_pause_us = duration_us;
+        stream.confirmed_pause_us = stream.confirmed_pause_us.min(duration_us);
     }
 
     pub fn record_clock_adjustment(&mut self, adjustment_us: i64) {
@@ -147,9 +140,23 @@ impl EncoderClock {
             (0..MAX_DECODE_LEAD_US).contains(&(time_us - frame.decode_time_us));
         let encoder_us = if is_decode_time_valid { frame.decode_time_us } else { time_us };
         let arrival = Point { encoder_us, session_us: now.0.cast_signed() };
+        let previous_id = self.streams.get(&frame.stream_index).and_then(|it| it.timeline_id);
         let timeline_id = self.select_timeline(frame.stream_index, arrival, order);
         let timeline = self.timelines.get_mut(&timeline_id).expect("the timeline has a stream");
         let stream = self.streams.entry(frame.stream_index).or_default();
+        let origin = self.discarded_origin.take().unwrap_or(timeline.origin);
+        // After the first frame, `earlier_timeline` has the time of this encoder itself.
+        let origin = (previous_id != Some(timeline_id)).then_some(origin);
+        // The times of WHIP start with its offer.
+        timeline.is_verified |= self.has_independent_streams;
+        if !timeline.is_verified
+            && let Some(transit_us) =
+                find_verified_transit_us(origin, arrival, stream.earlier_timeline)
+        {
+            timeline.is_verified = true;
+            timeline.punctual_transit_us = timeline.punctual_transit_us.min(transit_us);
+        }
+        stream.is_verified = timeline.is_verified;
         let is_lagging = timeline.is_lagging(encoder_us);
         if !is_lagging && !timeline.is_starting() {
             stream.record_leading_arrival(arrival, timeline.is_late(arrival));
@@ -205,8 +212,7 @@ impl EncoderClock {
         if let Some(current) = current.filter(|_| is_continued) {
             new_timeline.punctual_transit_us = current.punctual_transit_us.min(arrival.offset_us());
         }
-        stream.first_decode_time_us =
-            stream.first_decode_time_us.filter(|_| is_continued).or(Some(arrival.encoder_us));
+        new_timeline.is_verified = is_continued && stream.is_verified;
         let inherited_transit_us = stream.inherited_transit_us.take().filter(|_| is_continued);
         let other = self.timelines.iter().rfind(|(id, timeline)| {
             Some(**id) != stream.timeline_id
@@ -231,10 +237,8 @@ impl EncoderClock {
         self.streams.get(&stream_index)?.timeline_id
     }
 
-    /// Returns the delay that the encoder's buffering adds to the stream's timestamps.
-    pub fn get_delay_us(&self, stream_index: usize) -> i64 {
-        let timeline = self.find_timeline_id(stream_index).and_then(|id| self.timelines.get(&id));
-        timeline.map_or(0, Timeline::compute_delay_us)
+    pub fn find_timeline(&self, stream_index: usize) -> Option<&Timeline> {
+        self.timelines.get(&self.find_timeline_id(stream_index)?)
     }
 
     /// Returns how far `timestamp` is past the earliest time at which `frame` could have arrived.
@@ -243,10 +247,10 @@ impl EncoderClock {
         frame: &SourceFrame,
         timestamp: SessionTimestamp,
     ) -> Duration {
-        let timeline =
-            self.find_timeline_id(frame.stream_index).and_then(|id| self.timelines.get(&id));
+        let (timeline, stream) =
+            (self.find_timeline(frame.stream_index), &self.streams[&frame.stream_index]);
         let offset_us = timestamp.0.cast_signed() - frame.presentation_time_us;
-        let pause_us = self.streams.get(&frame.stream_index).map_or(0, |it| it.assumed_pause_us);
+        let pause_us = stream.assumed_pause_us - stream.confirmed_pause_us;
         let delay_us = timeline.map_or(0, |it| it.compute_added_delay_us(offset_us, pause_us));
         let captured_us = timestamp.0.cast_signed() - delay_us.max(0);
         // The edits of a frame that was captured before a step have the earlier session times.

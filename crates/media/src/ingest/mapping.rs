@@ -6,7 +6,7 @@ use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::validation::{InvalidValue, validate_name};
 
-use super::{IngestError, StreamDescription, TrackOrder};
+use super::{IngestError, StreamDescription};
 
 /// A track without its host prefix, and optionally one of its lower renditions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +35,25 @@ impl TrackTarget {
         (track.local_name() == self.track).then_some(bitrate_bps)
     }
 
+    /// Returns the declared rendition that follows this target, for a simulcast layer.
+    fn find_next_rendition(
+        &self,
+        layer_index: usize,
+        tracks: &[&Track],
+    ) -> Result<Self, InvalidValue> {
+        let track = tracks.iter().filter(|track| track.local_name() == self.track);
+        let lower = track.flat_map(|track| &track.renditions).map(|it| Some(it.name.as_str()));
+        let mut names = [None].into_iter().chain(lower);
+        names.find(|name| *name == self.rendition.as_deref());
+        names.next().map(|name| Self::new(&self.track, name)).ok_or_else(|| {
+            let reason = format!(
+                "has no declared rendition for layer_index={layer_index} of the simulcast; declare \
+                 one with each lower layer's size and bitrate, or set the encoder to 1 layer"
+            );
+            InvalidValue::new("video", &self.track, reason)
+        })
+    }
+
     fn fold_names(&self) -> (String, Option<String>) {
         (fold_name(&self.track), self.rendition.as_deref().map(fold_name))
     }
@@ -49,7 +68,7 @@ impl TrackTarget {
 }
 
 /// The target of each stream, by kind and in the encoder's order. `None` skips a stream. An empty
-/// list stands for the host's tracks of that kind, in their [`TrackOrder`].
+/// list stands for the host's only track of that kind. Lower simulcast layers have no entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TrackMapping {
     video: Vec<Option<TrackTarget>>,
@@ -80,18 +99,21 @@ impl TrackMapping {
         Ok(mapping)
     }
 
-    /// Returns the target of each of `streams`, given the host's `tracks` in manifest order. A
+    /// Returns the target of each of `streams`, given the host's `tracks`. A
     /// stream keeps the target of an earlier call, whatever has become of its track.
     pub fn assign_tracks(
         &mut self,
         streams: &[StreamDescription],
         tracks: &[&Track],
-        order: &mut TrackOrder,
     ) -> Result<Vec<Option<TrackTarget>>, IngestError> {
-        let mut video = self.list_targets(TrackKind::Video, streams, tracks, order)?.into_iter();
-        let mut audio = self.list_targets(TrackKind::Audio, streams, tracks, order)?.into_iter();
-        let mut assigned = Vec::new();
-        for StreamDescription { kind, codec } in streams {
+        let mut video = self.list_targets(TrackKind::Video, streams, tracks)?.into_iter();
+        let mut audio = self.list_targets(TrackKind::Audio, streams, tracks)?.into_iter();
+        let mut assigned: Vec<Option<TrackTarget>> = Vec::new();
+        for &StreamDescription { kind, ref codec, layer_index } in streams {
+            if layer_index > 0 {
+                assigned.push(self.assign_layer(&assigned, layer_index, tracks)?);
+                continue;
+            }
             let (targets, build_error): (_, fn(_) -> _) = match kind {
                 TrackKind::Video => (&mut video, IngestError::UnsupportedVideoCodec),
                 TrackKind::Audio => (&mut audio, IngestError::UnsupportedAudioCodec),
@@ -110,16 +132,34 @@ impl TrackMapping {
         Ok(assigned)
     }
 
+    /// Returns the target of the layer that follows the streams of `assigned`.
+    fn assign_layer(
+        &self,
+        assigned: &[Option<TrackTarget>],
+        layer_index: usize,
+        tracks: &[&Track],
+    ) -> Result<Option<TrackTarget>, InvalidValue> {
+        if let Some(previous @ Some(_)) = self.assigned.get(assigned.len()) {
+            return Ok(previous.clone());
+        }
+        let Some(Some(higher)) = assigned.last() else { return Ok(None) };
+        let target = higher.find_next_rendition(layer_index, tracks)?;
+        if self.video.iter().flatten().any(|named| named.fold_names() == target.fold_names()) {
+            let reason = format!("is also the target of layer_index={layer_index} of a simulcast");
+            return Err(InvalidValue::new("video", target.to_string(), reason));
+        }
+        Ok(Some(target))
+    }
+
     fn list_targets(
         &self,
         kind: TrackKind,
         streams: &[StreamDescription],
         tracks: &[&Track],
-        order: &mut TrackOrder,
-    ) -> Result<Vec<Option<TrackTarget>>, InvalidValue> {
-        let (parameter, mut targets, order) = match kind {
-            TrackKind::Video => ("video", self.video.clone(), &mut order.video),
-            TrackKind::Audio => ("audio", self.audio.clone(), &mut order.audio),
+    ) -> Result<Vec<Option<TrackTarget>>, IngestError> {
+        let (parameter, mut targets) = match kind {
+            TrackKind::Video => ("video", self.video.clone()),
+            TrackKind::Audio => ("audio", self.audio.clone()),
         };
         let mut declared = Vec::new();
         for track in tracks.iter().filter(|track| track.kind == kind) {
@@ -127,18 +167,20 @@ impl TrackMapping {
             let renditions = [None].into_iter().chain(renditions);
             declared.extend(renditions.map(|name| TrackTarget::new(track.local_name(), name)));
         }
-        let indexes = (0..streams.len()).filter(|index| streams[*index].kind == kind);
+        let indexes = (0..streams.len())
+            .filter(|index| streams[*index].kind == kind && streams[*index].layer_index == 0);
         let previous: Vec<_> = indexes.map(|index| self.assigned.get(index)?.clone()).collect();
         let stream_count = previous.len();
         if targets.is_empty() {
             declared.retain(|target| target.rendition.is_none());
-            let names = declared.into_iter().map(|target| target.track).collect();
-            targets.extend(previous.into_iter().take_while(Option::is_some));
-            let fixed_count = targets.len();
-            let names = order.assign_tracks(names, stream_count, fixed_count);
-            let added = names.iter().skip(fixed_count);
-            targets.extend(added.map(|name| Some(TrackTarget::new(name, None))));
-            return Ok(targets);
+            return match previous.first() {
+                None | Some(Some(_)) => Ok(previous),
+                Some(None) if declared.len() <= 1 => Ok(vec![declared.pop()]),
+                Some(None) => {
+                    let tracks = declared.into_iter().map(|target| target.track).collect();
+                    Err(IngestError::UnnamedTrack { parameter, tracks })
+                }
+            };
         }
         for (index, target) in targets.iter_mut().enumerate() {
             let Some(target) = target else { continue };
@@ -159,7 +201,7 @@ impl TrackMapping {
             } else {
                 continue;
             };
-            return Err(InvalidValue::new(parameter, target.to_string(), reason));
+            return Err(InvalidValue::new(parameter, target.to_string(), reason).into());
         }
         Ok(targets)
     }

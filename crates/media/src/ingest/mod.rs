@@ -5,9 +5,8 @@ mod cadence;
 mod clock;
 mod mapping;
 mod pipeline;
-mod stream_lateness;
 mod timeline;
-mod track_order;
+mod verification;
 
 use bytes::Bytes;
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
@@ -17,8 +16,8 @@ use trackmesh_protocol::validation::InvalidValue;
 pub use backlog_detector::BacklogDetector;
 pub use mapping::{TrackMapping, TrackTarget};
 pub use pipeline::{IngestPipeline, TrackFrame};
-pub use stream_lateness::{LatenessCandidates, StreamLateness};
-pub use track_order::TrackOrder;
+pub(crate) use timeline::MAX_ARRIVAL_AGE_US;
+pub use verification::VerifiedTimeline;
 
 use crate::codec::Codec;
 
@@ -71,6 +70,8 @@ pub enum LossCause {
     LateRemainder,
     #[error("pictures are missing between two that the encoder sent")]
     MissingPictures,
+    #[error("audio resumed late, and may have paused")]
+    LateResumption,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,11 +79,13 @@ pub struct StreamDescription {
     pub kind: TrackKind,
     /// The error is the name of an unsupported codec.
     pub codec: Result<Codec, String>,
+    /// Above 0, the stream is the next lower simulcast layer of the stream before it.
+    pub layer_index: usize,
 }
 
 impl From<Codec> for StreamDescription {
     fn from(codec: Codec) -> Self {
-        Self { kind: codec.kind(), codec: Ok(codec) }
+        Self { kind: codec.kind(), codec: Ok(codec), layer_index: 0 }
     }
 }
 
@@ -108,6 +111,10 @@ pub enum IngestError {
     UnsupportedAudioCodec(String),
     #[error(transparent)]
     InvalidMapping(#[from] InvalidValue),
+    #[error(
+        "the encoder names no {parameter} track, and this host has several, {tracks:?}; add {parameter}=TRACK to the query of its URL for each {parameter} stream, or an empty {parameter}= to skip one"
+    )]
+    UnnamedTrack { parameter: &'static str, tracks: Vec<String> },
     #[error(
         "none of the encoder's {stream_count} streams maps to a track; this host's tracks in the manifest are {tracks:?}"
     )]
@@ -164,7 +171,7 @@ pub enum IngestWarning {
     )]
     LateFrame { age_ms: u128 },
     #[error(
-        "the encoder's time is over 10 s behind real time, and each clear is late by as much; restart the encoder"
+        "the encoder's time is over 10 s behind real time, and each clear is late by as much; restart the encoder, or confirm that it is live (confirm_input)"
     )]
     LateEncoder,
     #[error(

@@ -10,7 +10,8 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::cadence::CadenceDetector;
 use super::clock::{EncoderClock, FrameOrder};
-use super::stream_lateness::{LatenessCandidates, StreamLateness};
+use super::timeline::{Point, Timeline};
+use super::verification::VerifiedTimeline;
 use super::{IngestError, IngestWarning, LossCause, SourceFrame, StreamDescription};
 use crate::codec::Codec;
 use crate::codec::aac::ChannelLayoutCache;
@@ -18,7 +19,7 @@ use crate::codec::h264::{AccessUnit, ParameterSetCache, PictureOrder, VideoForma
 
 const KEYFRAME_WAIT_WARNING_MS: u64 = 3_000;
 const SKEW_DELAY_WARNING_MS: i64 = 30;
-const LATENESS_WARNING_US: u64 = 10_000_000;
+const LATENESS_WARNING_US: i64 = 10_000_000;
 /// The session clock slews by at most 1/20, and steps only by several seconds.
 const MIN_CLOCK_STEP_US: i64 = 1_000_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
@@ -33,6 +34,8 @@ pub struct TrackFrame {
     /// How far `timestamp` may be past the frame's capture, because the encoder sends late or in
     /// bursts. Jitter does not count.
     pub added_delay: Duration,
+    /// If false, the encoder may have stalled for any time that `added_delay` lacks.
+    pub is_verified: bool,
     pub keyframe: bool,
     pub is_recovery_point: bool,
     /// The clockwise rotation that the picture needs.
@@ -83,6 +86,8 @@ pub struct IngestPipeline {
     clock: EncoderClock,
     unreported_loss: UnreportedLoss,
     last_clock_reading: Option<(MonotonicTime, SessionTimestamp)>,
+    /// The arrival and the decode time of the first frame that was discarded before any was mapped.
+    discarded_origin: Option<(MonotonicTime, i64)>,
     /// By stream index.
     streams: Vec<Stream>,
     warning: Option<IngestWarning>,
@@ -125,6 +130,10 @@ impl IngestPipeline {
     /// Call it before each frame. Without it, a step of the session clock would look like a stall
     /// of the encoder, whose frames are late.
     pub fn handle_clock_reading(&mut self, time: MonotonicTime, now: SessionTimestamp) {
+        if let Some((arrived_at, encoder_us)) = self.discarded_origin.take() {
+            let session_us = now.0.cast_signed() - (time.0 - arrived_at.0);
+            self.clock.discarded_origin = Some(Point { encoder_us, session_us });
+        }
         if let Some((last_time, last_timestamp)) = self.last_clock_reading.replace((time, now)) {
             let elapsed_us = time.0 - last_time.0;
             let step_us = now.0.wrapping_sub(last_timestamp.0).cast_signed() - elapsed_us;
@@ -138,21 +147,21 @@ impl IngestPipeline {
         }
     }
 
-    /// Call it before `handle_frame`, with what `find_lateness` returned for earlier connections.
-    pub fn inherit_lateness(
-        &mut self,
-        now: SessionTimestamp,
-        frame: &SourceFrame,
-        list_candidates: impl FnOnce() -> LatenessCandidates,
-    ) {
-        if !self.clock.has_independent_streams && self.find_lateness(frame.stream_index).is_none() {
-            self.clock.inherit_lateness(now, frame, &list_candidates());
-        }
+    /// Call it before `handle_frame`, with the latest result of `find_verified_timeline` for the
+    /// stream's track, on any connection.
+    pub fn set_earlier_timeline(&mut self, stream_index: usize, earlier: Option<VerifiedTimeline>) {
+        self.clock.set_earlier_timeline(stream_index, earlier);
     }
 
-    /// Returns `None` before the stream's first frame, and for WHIP, whose times restart with each connection.
-    pub fn find_lateness(&self, stream_index: usize) -> Option<StreamLateness> {
-        self.clock.find_lateness(stream_index).filter(|_| !self.clock.has_independent_streams)
+    /// Returns `None` for WHIP, whose times restart with each connection.
+    pub fn find_verified_timeline(&self, stream_index: usize) -> Option<VerifiedTimeline> {
+        let timeline = self.clock.find_verified_timeline(stream_index);
+        timeline.filter(|_| !self.clock.has_independent_streams)
+    }
+
+    /// Records the statement that the encoder's latest frames were punctual.
+    pub fn confirm_input(&mut self) {
+        self.clock.confirm_input();
     }
 
     /// See [`super::SourceEvent::Progress`].
@@ -215,8 +224,11 @@ impl IngestPipeline {
         matches!(&self.streams[stream_index], Stream::H264(video) if video.keyframe_needed_since.is_some())
     }
 
-    /// Keeps only the decoder configuration of `frame`, which an encoder may send just once.
-    pub fn discard_frame(&mut self, frame: &SourceFrame) {
+    /// Keeps only what an encoder may send just once: its first time, and its decoder configuration.
+    pub fn discard_frame(&mut self, time: MonotonicTime, frame: &SourceFrame) {
+        if self.last_clock_reading.is_none() {
+            self.discarded_origin.get_or_insert((time, frame.decode_time_us));
+        }
         match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
                 video.parameter_sets.store_sets(&AccessUnit::parse(&frame.payload));
@@ -259,9 +271,11 @@ impl IngestPipeline {
         self.warning =
             self.warning.take().or_else(|| self.check_timing(now, frame.stream_index, timestamp));
         let added_delay = self.clock.compute_added_delay(&frame, timestamp);
+        let timeline = self.clock.find_timeline(frame.stream_index);
         Ok(payload.map(|payload| TrackFrame {
             timestamp,
             added_delay,
+            is_verified: timeline.is_some_and(|timeline| timeline.is_verified),
             keyframe,
             is_recovery_point,
             quarter_turns,
@@ -275,7 +289,8 @@ impl IngestPipeline {
         stream_index: usize,
         timestamp: SessionTimestamp,
     ) -> Option<IngestWarning> {
-        let delay_ms = self.clock.get_delay_us(stream_index) / 1000;
+        let timeline = self.clock.find_timeline(stream_index);
+        let delay_ms = timeline.map_or(0, Timeline::compute_delay_us) / 1000;
         let reported_ms = self.reported_delays_ms.entry(stream_index).or_default();
         *reported_ms = delay_ms.min(*reported_ms);
         let age = Duration::from_micros(now.0.saturating_sub(timestamp.0));
@@ -284,9 +299,7 @@ impl IngestPipeline {
         } else if delay_ms > *reported_ms + SKEW_DELAY_WARNING_MS {
             *reported_ms = delay_ms;
             Some(IngestWarning::StreamSkew { delay_ms })
-        } else if (self.clock.find_lateness(stream_index)).is_some_and(|it| {
-            !it.is_punctual && it.arrived_at.0 > it.captured_at.0 + LATENESS_WARNING_US
-        }) {
+        } else if timeline.is_some_and(|it| it.compute_lateness_us() > LATENESS_WARNING_US) {
             Some(IngestWarning::LateEncoder)
         } else {
             self.clock.has_unrelated_streams(now).then_some(IngestWarning::UnrelatedTimes)

@@ -22,19 +22,19 @@ const MAX_WINDOW_COUNT: usize = 20;
 /// Until this many windows have passed, a burst may not yet include the lag of the slowest stream.
 const STARTUP_WINDOW_COUNT: usize = 8;
 /// The part of the delivery deadline that the slowest stream may lose inside the encoder.
-pub(super) const MAX_STREAM_SKEW_US: i64 = 80_000;
+const MAX_STREAM_SKEW_US: i64 = 80_000;
 /// An older frame has too little of the delivery deadline left to cross a network.
-pub(super) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
+pub(crate) const MAX_ARRIVAL_AGE_US: i64 = 300_000;
 /// A larger error is corrected at once, a smaller one by slewing.
 const STEP_THRESHOLD_US: i64 = 50_000;
 /// Slewing changes intervals by at most 1 part in 500, ten times the drift of a poor oscillator.
-pub(super) const SLEW_DIVISOR: i64 = 500;
+const SLEW_DIVISOR: i64 = 500;
 /// Timestamps never decrease, so a step back divides intervals by this until it is complete.
 const COMPRESSION_FACTOR: i64 = 16;
 /// A larger jump of the encoder's time is a discontinuity.
 pub(super) const MAX_JUMP_US: i64 = 2_000_000;
 /// Exceeds the 5 s that ffmpeg reads ahead while it probes a live input.
-pub(super) const MAX_BURST_US: i64 = 10_000_000;
+const MAX_BURST_US: i64 = 10_000_000;
 const MAX_POINT_COUNT: usize = 1024;
 
 /// The transit, which is arrival time minus decode time, of the frames of `WINDOW_US`.
@@ -82,6 +82,8 @@ pub(super) struct Timeline {
     /// The latest arrival of the initial burst that gained on real time. Until the burst has ended,
     /// the age of its frames is unknown.
     burst_arrival: Point,
+    /// Whether `punctual_transit_us` includes the stalls that preceded `origin`.
+    pub is_verified: bool,
 }
 
 impl Point {
@@ -113,6 +115,7 @@ impl Timeline {
             steady_arrival: origin,
             punctual_transit_us: origin.offset_us(),
             burst_arrival: origin,
+            is_verified: false,
         }
     }
 
@@ -146,7 +149,7 @@ impl Timeline {
         if lead_us > MAX_BURST_US + (now_us - self.steady_arrival.session_us) / 20 {
             return Err(IngestError::FasterThanRealTime { lead_ms: lead_us / 1000 });
         }
-        if (self.is_starting() || self.is_in_initial_burst(now_us))
+        if self.is_in_initial_burst(now_us)
             && transit_us < self.burst_arrival.offset_us() - STEP_THRESHOLD_US
         {
             self.burst_arrival = arrival;
@@ -232,11 +235,10 @@ impl Timeline {
         self.find_recent_transit_us() - self.punctual_transit_us
     }
 
-    /// Returns whether the encoder is behind real time, or its latest frame shows that it has just
-    /// fallen behind by more than a batch explains.
-    pub fn has_lateness(&self) -> bool {
-        self.compute_lateness_us() > MAX_STREAM_SKEW_US
-            || self.frontier.offset_us() - self.punctual_transit_us > WINDOW_US
+    /// Takes the encoder's present lateness for a pause of its clock.
+    pub fn confirm_input(&mut self) {
+        self.steady_transit_us = self.find_recent_transit_us();
+        (self.punctual_transit_us, self.is_verified) = (self.steady_transit_us, true);
     }
 
     /// Records that the session clock has gained `adjustment_us` on real time.
@@ -306,7 +308,8 @@ impl Timeline {
     pub fn compute_added_delay_us(&self, offset_us: i64, pause_us: i64) -> i64 {
         if self.is_in_initial_burst(self.frontier.session_us) {
             let burst_transit_us = self.origin.offset_us() - MAX_BURST_US;
-            return offset_us - burst_transit_us.min(self.punctual_transit_us - pause_us);
+            let transit_us = burst_transit_us.min(self.punctual_transit_us - pause_us);
+            return (offset_us - transit_us).max(MAX_BURST_US);
         }
         let transit_us = self.find_capture_transit_us().min(self.punctual_transit_us);
         let delay_us = offset_us - transit_us + pause_us;

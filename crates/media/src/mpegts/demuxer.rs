@@ -89,6 +89,11 @@ impl Demuxer {
         Ok(std::mem::take(&mut self.events))
     }
 
+    /// Records that the transport may have lost input before the next `handle_input`.
+    pub fn record_loss(&mut self) {
+        self.streams.iter_mut().for_each(ElementaryStream::record_loss);
+    }
+
     /// Returns the pictures that the end of the input completes.
     pub fn finish_input(&mut self) -> Vec<SourceEvent> {
         let events = self.streams.iter_mut().flat_map(ElementaryStream::finish_input).collect();
@@ -208,7 +213,10 @@ impl Demuxer {
         let ProgramStream { pid, stream_type, .. } = self.unidentified_streams.remove(index);
         if StreamId::new(stream_id).is_video() {
             let codec = Err(format!("unknown with stream_type={stream_type:#04x}, such as AV1"));
-            self.add_stream(pid, StreamDescription { kind: TrackKind::Video, codec });
+            self.add_stream(
+                pid,
+                StreamDescription { kind: TrackKind::Video, codec, layer_index: 0 },
+            );
             self.announce_streams();
         } else {
             let warning = IngestWarning::UnknownStream { pid: pid.into(), stream_type };

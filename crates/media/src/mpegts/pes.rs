@@ -44,6 +44,8 @@ pub(super) struct PesReader {
     state: State,
     previous_counter: Option<ContinuityCounter>,
     previous_payload: Vec<u8>,
+    /// Whether the transport has reported a loss since the previous packet. The counter misses 16.
+    pub follows_loss: bool,
 }
 
 impl PesReader {
@@ -63,7 +65,10 @@ impl PesReader {
         payload.clone_into(&mut self.previous_payload);
         let is_damaged = packet.transport_error_indicator()
             || packet.transport_scrambling_control().is_scrambled();
-        if is_damaged || !is_reset && previous_counter.is_some_and(|last| !counter.follows(last)) {
+        if std::mem::take(&mut self.follows_loss)
+            || is_damaged
+            || !is_reset && previous_counter.is_some_and(|last| !counter.follows(last))
+        {
             self.state = State::Idle;
             chunk.loss = Some(LossCause::MissingPackets);
         }

@@ -187,5 +187,5 @@ fn describe_stream(stream: &StreamInfo) -> Option<StreamDescription> {
         (0x06, Some(b"BSSD")) => (Audio, "PCM"),
         _ => return None,
     };
-    Some(StreamDescription { kind, codec: Err(name.to_owned()) })
+    Some(StreamDescription { kind, codec: Err(name.to_owned()), layer_index: 0 })
 }

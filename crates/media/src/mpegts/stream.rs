@@ -128,6 +128,10 @@ impl ElementaryStream {
         queue.take_events()
     }
 
+    pub fn record_loss(&mut self) {
+        self.reader.follows_loss = true;
+    }
+
     /// `ticks` is the base of a PCR.
     pub fn handle_clock(&mut self, ticks: u64) -> Vec<SourceEvent> {
         if let Some(Assembler::Pictures(pictures)) = &mut self.assembler {

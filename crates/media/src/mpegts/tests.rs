@@ -228,25 +228,29 @@ fn audio_without_any_valid_frame_is_reported() {
 }
 
 /// Returns whether a loss of `packet_count` packets within a picture withholds it, and is reported.
-fn is_loss_detected(picture_bytes: usize, packet_count: usize) -> bool {
+fn is_loss_detected(picture_bytes: usize, packet_count: usize, is_counted: bool) -> bool {
     let frames = [0, 40_000]
         .map(|time_us| build_frame(0, time_us, build_payload(Codec::H264, picture_bytes)));
-    let mut input = mux_frames(&CODECS, &frames);
-    input.drain(5 * PACKET_BYTES..(5 + packet_count) * PACKET_BYTES);
-    let events = demux_input(Framing::Datagrams, &input);
+    let input = mux_frames(&CODECS, &frames);
+    let mut demuxer = Demuxer::new(Framing::Datagrams);
+    let mut events = demuxer.handle_input(&input[..5 * PACKET_BYTES]).unwrap();
+    if is_counted {
+        demuxer.record_loss();
+    }
+    events.extend(demuxer.handle_input(&input[(5 + packet_count) * PACKET_BYTES..]).unwrap());
+    events.extend(demuxer.finish_input());
     events.iter().any(|event| matches!(event, SourceEvent::DataLoss { stream_index: 0, .. }))
         && select_frames(events) == frames[1..]
 }
 
 #[test]
 fn a_declared_length_shows_a_loss_of_16_packets_within_a_picture() {
-    assert!((15..=17).all(|packet_count| is_loss_detected(5_000, packet_count)));
+    assert!((15..=17).all(|packet_count| is_loss_detected(5_000, packet_count, false)));
 }
 
 #[test]
-#[should_panic(expected = "the loss of 16 packets is not reported")]
-fn known_issue_a_loss_of_16_packets_within_a_picture_is_undetected() {
+fn a_socket_that_counts_its_drops_shows_a_loss_of_16_packets_within_any_picture() {
     // The PES packet of such a picture declares no length.
-    assert!(is_loss_detected(70_000, 15) && is_loss_detected(70_000, 17));
-    assert!(is_loss_detected(70_000, 16), "the loss of 16 packets is not reported");
+    assert!(is_loss_detected(70_000, 15, false) && is_loss_detected(70_000, 17, false));
+    assert!(is_loss_detected(70_000, 16, true));
 }

@@ -22,7 +22,7 @@ const RESAMPLER_CHUNK_SAMPLES: usize = 256;
 
 /// What a decoder must know before the first frame.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum AudioFormat {
+pub(crate) enum AudioFormat {
     Opus,
     Aac { object_type: u8, rate_index: u8, sample_rate: u32, channel_configuration: u8 },
 }
@@ -65,13 +65,13 @@ impl AudioFormat {
     }
 }
 
-enum Decoder {
+pub(crate) enum Decoder {
     Opus(OpusDecoder),
     Aac(Box<AacDecoder>),
 }
 
 impl Decoder {
-    fn new(format: AudioFormat) -> Option<Self> {
+    pub fn new(format: AudioFormat) -> Option<Self> {
         let AudioFormat::Aac { object_type, rate_index, channel_configuration, .. } = format else {
             return OpusDecoder::new().map(Self::Opus);
         };
@@ -83,7 +83,7 @@ impl Decoder {
         Some(Self::Aac(Box::new(decoder.ok()?)))
     }
 
-    fn decode_frame(&mut self, frame: &[u8]) -> Option<Vec<[f32; 2]>> {
+    pub fn decode_frame(&mut self, frame: &[u8]) -> Option<Vec<[f32; 2]>> {
         let decoder = match self {
             Self::Opus(decoder) => return decoder.decode_packet(frame),
             Self::Aac(decoder) => decoder,

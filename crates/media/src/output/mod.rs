@@ -1,7 +1,8 @@
 //! Turns the delivered frames of some tracks into one transport stream.
 
 mod aac_encoder;
-mod converter;
+mod background_noise;
+pub(crate) mod converter;
 mod decode_time;
 mod filler;
 mod gain;
@@ -39,6 +40,21 @@ const CODEC_DETECTION_TIMEOUT_US: u64 = 500_000;
 /// ffmpeg ignores a stream that appears after its probe of 5 s.
 const REQUIRED_TRACK_TIMEOUT_US: u64 = 2_000_000;
 
+/// Whole packets.
+pub struct OutputChunk {
+    pub packets: Vec<u8>,
+    pub segment_start: Option<SegmentStart>,
+}
+
+/// From here on, the output decodes without the earlier packets.
+#[derive(Clone, Copy)]
+pub struct SegmentStart {
+    /// In `OutputChunk::packets`.
+    pub offset: usize,
+    /// That of the first frame.
+    pub timestamp: SessionTimestamp,
+}
+
 /// Send what `take_output` returns after `handle_frame`, and after each [`IDLE_INTERVAL`] without it.
 pub struct MpegTsOutput {
     streams: Vec<OutputStream>,
@@ -50,6 +66,10 @@ pub struct MpegTsOutput {
     next_tables_at: SessionTimestamp,
     /// Whether a track without frames joins the program as black or silence.
     pub requires_all_tracks: bool,
+    /// Whether the next keyframe starts a segment. It suits an output of one track.
+    pub is_segment_requested: bool,
+    /// In `packets`.
+    segment_start: Option<SegmentStart>,
 }
 
 impl MpegTsOutput {
@@ -65,6 +85,8 @@ impl MpegTsOutput {
             last_clock_at: None,
             next_tables_at: SessionTimestamp(0),
             requires_all_tracks: false,
+            is_segment_requested: false,
+            segment_start: None,
         })
     }
 
@@ -121,6 +143,12 @@ impl MpegTsOutput {
             std::mem::take(&mut self.streams[stream_index].frames)
         {
             self.declare_stream(stream_index, codec);
+            if keyframe && std::mem::take(&mut self.is_segment_requested) {
+                let time_us = frame.presentation_time_us - PRESENTATION_DELAY_US;
+                let timestamp = SessionTimestamp(time_us.cast_unsigned());
+                self.segment_start = Some(SegmentStart { offset: self.packets.len(), timestamp });
+                self.muxer.write_tables(&mut self.packets);
+            }
             self.muxer.write_frame(&frame, keyframe, &mut self.packets);
         }
     }
@@ -165,12 +193,19 @@ impl MpegTsOutput {
         if is_detecting && self.muxer.stream_count() < self.streams.len() {
             return output;
         }
-        if now >= self.next_tables_at {
+        // Tables before those of a segment would carry later continuity counters.
+        if now >= self.next_tables_at && self.segment_start.is_none() {
             self.next_tables_at = SessionTimestamp(now.0 + TABLE_INTERVAL_US);
             self.muxer.write_tables(&mut output);
         }
         output.append(&mut self.packets);
         output
+    }
+
+    /// As [`Self::take_output`], with the start of a requested segment.
+    pub fn take_chunk(&mut self, now: SessionTimestamp) -> OutputChunk {
+        let packets = self.take_output(now);
+        OutputChunk { segment_start: self.segment_start.take_if(|_| !packets.is_empty()), packets }
     }
 }
 

@@ -12,7 +12,7 @@ const BITRATE_BPS: i32 = 256_000;
 const MAX_ENCODER_SAMPLES: usize = 3 * FRAME_SAMPLES;
 const MAX_PACKET_BYTES: usize = 8_000;
 
-pub(super) struct OpusDecoder(Box<opus_rs::OpusDecoder>);
+pub(crate) struct OpusDecoder(Box<opus_rs::OpusDecoder>);
 
 impl OpusDecoder {
     pub fn new() -> Option<Self> {

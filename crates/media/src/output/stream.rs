@@ -8,6 +8,7 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::stage::is_annex_b;
 
 use super::PRESENTATION_DELAY_US;
+use super::background_noise::BackgroundNoise;
 use super::converter::{AudioConverter, AudioFormat};
 use super::decode_time::{DecodeTimeGenerator, MIN_INTERVAL_US};
 use super::filler::Filler;
@@ -43,6 +44,9 @@ pub(super) struct OutputStream {
     /// A silent frame in the first format of an audio track.
     template: Option<Bytes>,
     converter: Option<AudioConverter>,
+    noise: BackgroundNoise,
+    /// Whether the latest frame was silent, and is in the output.
+    follows_silence: bool,
     decode_times: DecodeTimeGenerator,
     /// `None` until a frame shows the track's format.
     filler: Option<Filler>,
@@ -69,6 +73,8 @@ impl OutputStream {
             gain_filter: GainFilter::default(),
             template: None,
             converter: None,
+            noise: BackgroundNoise::default(),
+            follows_silence: false,
             decode_times: DecodeTimeGenerator::default(),
             filler: None,
             fill_at_us: None,
@@ -99,10 +105,21 @@ impl OutputStream {
     ) -> Result<Codec, WithholdReason> {
         let timestamp_us = metadata.timestamp_us.0.min(i64::MAX.cast_unsigned() / 2).cast_signed();
         self.clock_lag_us = (now_us - timestamp_us - i64::from(metadata.delay_us)).max(0);
+        if self.follows_silence && !metadata.gap {
+            self.fill_omitted_time(timestamp_us);
+        }
+        // The frames before an interruption may hold speech.
+        if metadata.gap {
+            self.noise = BackgroundNoise::default();
+        }
         let result = match self.kind {
             TrackKind::Audio => self.write_audio_frame(timestamp_us, metadata, payload),
             TrackKind::Video => self.write_video_frame(timestamp_us, metadata, payload),
         };
+        self.follows_silence = metadata.silent && result.is_ok();
+        if result.is_err() {
+            self.noise = BackgroundNoise::default();
+        }
         if let Err(WithholdReason::Edited(_)) = result {
             self.hide_content(timestamp_us);
         }
@@ -169,8 +186,20 @@ impl OutputStream {
         Ok(codec)
     }
 
+    /// Continues the noise of a silent frame up to the next frame, which is at `end_us`.
+    fn fill_omitted_time(&mut self, end_us: i64) {
+        while let Some(time_us) = self.fill_at_us.filter(|time_us| end_us - time_us <= DEADLINE_US)
+            && let Some((payload, duration_us)) = self.noise.take_frame(end_us - time_us)
+            && let Some(codec) = detect_audio_codec(&payload)
+        {
+            self.write_frame(time_us, codec, true, payload);
+            self.fill_at_us = Some(time_us + duration_us);
+        }
+    }
+
     fn write_sound(&mut self, timestamp_us: i64, codec: Codec, payload: Bytes) {
         let duration_us = parse_audio_duration_us(&payload).unwrap_or(0);
+        self.noise.record_frame(&payload, duration_us.max(1));
         self.write_frame(timestamp_us, codec, true, payload);
         (self.fill_at_us, self.is_filling) = (Some(self.newest_us + duration_us), false);
     }

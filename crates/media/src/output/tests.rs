@@ -296,3 +296,33 @@ fn a_gain_applies_to_aac_with_a_crc() {
     assert_eq!(send_frame(FRAME_WITHOUT_CRC), Ok(Codec::Aac));
     assert_eq!(send_frame(FRAME_WITH_CRC), Ok(Codec::Aac), "the gain withholds the frame");
 }
+
+#[test]
+fn a_segment_starts_with_tables_at_the_next_keyframe_and_continues_the_stream() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Video]).unwrap();
+    let mut segments = vec![(None, Vec::new())];
+    for index in 0..10 {
+        output.is_segment_requested |= index % 5 == 0;
+        let metadata = build_frame_metadata(index);
+        let payload = match index % 4 {
+            0 => build_payload(Codec::H264, 10),
+            _ => join_units(&[PREDICTED_SLICE]),
+        };
+        output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload).unwrap();
+        let OutputChunk { mut packets, segment_start } = output.take_chunk(metadata.timestamp_us);
+        let next = segment_start.map(|it| (Some(it.timestamp.0), packets.split_off(it.offset)));
+        segments.last_mut().unwrap().1.extend(packets);
+        segments.extend(next);
+    }
+    let demux_indices = |packets: &[u8]| {
+        let mut demuxer = Demuxer::new(Framing::ByteStream);
+        let events = [demuxer.handle_input(packets).unwrap(), demuxer.finish_input()].concat();
+        list_indices(&select_frames(events))
+    };
+    let [_, (Some(0), first), (Some(320_000), second)] = &segments[..] else {
+        panic!("{segments:?}")
+    };
+    assert_eq!(demux_indices(first), Vec::from_iter(0..8));
+    assert_eq!(demux_indices(second), [8, 9]);
+    assert_eq!(demux_indices(&[&first[..], second].concat()), Vec::from_iter(0..10));
+}

@@ -6,13 +6,13 @@ mod picture_assembler;
 mod repair_window;
 mod synchronizer;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use str0m::format::CodecConfig;
-use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid, Pt};
+use str0m::media::{KeyframeRequestKind, MediaData, MediaKind, Mid, Pt, Rid};
 use str0m::net::{Protocol, Receive, Transmit};
 use str0m::{Candidate, Event, IceCreds, Input, Output, Rtc, RtcError};
 use trackmesh_protocol::manifest::TrackKind;
@@ -80,6 +80,7 @@ pub enum WhipOutput {
 
 struct WhipStream {
     mid: Mid,
+    rid: Option<Rid>,
     description: StreamDescription,
     payload_types: Vec<Pt>,
     ssrc: Option<u32>,
@@ -131,15 +132,17 @@ impl WhipReceiver {
         let answer = rtc.sdp_api().accept_offer(read_offer()?);
         let answer = answer.map_err(|error| WhipError::InvalidOffer(error.to_string()))?;
         let answer = restore_payload_types(&answer.to_sdp_string(), &offer, rtc.codec_config());
-        let build_stream = |OfferedStream { mid, codec_names, answers_nacks }| {
+        let build_stream = |OfferedStream { mid, rid, layer_index, codec_names, answers_nacks }| {
             let media = rtc.media(mid)?;
             let codec = if media.kind() == MediaKind::Video { Codec::H264 } else { Codec::Opus };
             let description = StreamDescription {
                 kind: codec.kind(),
                 codec: if media.remote_pts().is_empty() { Err(codec_names) } else { Ok(codec) },
+                layer_index,
             };
             Some(WhipStream {
                 mid,
+                rid,
                 description,
                 payload_types: media.remote_pts().to_vec(),
                 ssrc: None,
@@ -168,20 +171,23 @@ impl WhipReceiver {
         Ok((receiver, answer))
     }
 
-    /// Returns the streams that the encoder offers to send, in the order of its media lines.
+    /// Returns the streams that the encoder offers to send, in the order of its media lines and
+    /// of their simulcast layers.
     pub fn list_streams(&self) -> Vec<StreamDescription> {
         self.streams.iter().map(|stream| stream.description.clone()).collect()
     }
 
-    /// Returns `answer` with a limit for each stream whose entry of `bitrates_bps` is below the
-    /// greatest, because libwebrtc divides the total of `announce_bitrate_limit` equally.
+    /// Returns `answer` with a limit for each media line whose streams' total of `bitrates_bps` is
+    /// below the greatest, because libwebrtc divides the total of `announce_bitrate_limit` equally.
     pub fn limit_stream_bitrates(&self, answer: &str, bitrates_bps: &[Option<u64>]) -> String {
-        let max_bps = bitrates_bps.iter().flatten().max();
-        let limits_bps =
-            self.streams.iter().zip(bitrates_bps).filter_map(|(stream, bitrate_bps)| {
-                let limit_bps = bitrate_bps.filter(|it| self.is_libwebrtc && Some(it) < max_bps)?;
-                Some((stream.mid, limit_bps))
-            });
+        let mut limits_bps = HashMap::<Mid, u64>::new();
+        for (stream, bitrate_bps) in self.streams.iter().zip(bitrates_bps) {
+            if let Some(bitrate_bps) = bitrate_bps.filter(|_| self.is_libwebrtc) {
+                *limits_bps.entry(stream.mid).or_default() += bitrate_bps;
+            }
+        }
+        let max_bps = limits_bps.values().copied().max();
+        limits_bps.retain(|_, limit_bps| Some(*limit_bps) < max_bps);
         insert_bitrate_limits(answer, &Vec::from_iter(limits_bps))
     }
 
@@ -197,8 +203,8 @@ impl WhipReceiver {
 
     /// Caps an adaptive encoder through REMB. It would otherwise fill the local network.
     pub fn announce_bitrate_limit(&mut self, stream_index: usize, limit_bps: u64) {
-        let mid = self.streams[stream_index].mid;
-        if let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(mid, None) {
+        let WhipStream { mid, rid, .. } = self.streams[stream_index];
+        if let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(mid, rid) {
             rtp_stream.request_remb(limit_bps.into());
         }
     }
@@ -248,7 +254,7 @@ impl WhipReceiver {
     fn update_ssrcs(&mut self) {
         for (stream_index, stream) in self.streams.iter_mut().enumerate() {
             let mut api = self.rtc.direct_api();
-            let Some(rtp_stream) = api.stream_rx_by_mid(stream.mid, None) else { continue };
+            let Some(rtp_stream) = api.stream_rx_by_mid(stream.mid, stream.rid) else { continue };
             let ssrc = *rtp_stream.ssrc();
             if stream.ssrc.replace(ssrc) != Some(ssrc) {
                 // The sequence numbers and times of another SSRC have other origins.
@@ -277,7 +283,7 @@ impl WhipReceiver {
         if header.has_padding || ssrc == 0 || candidates.is_empty() {
             return Ok(false);
         }
-        let [stream] = candidates[..] else {
+        let [stream @ WhipStream { rid: None, .. }] = candidates[..] else {
             self.report_unknown_media(IngestWarning::UnknownSsrc { ssrc, payload_type })?;
             return Ok(false);
         };
@@ -338,7 +344,7 @@ impl WhipReceiver {
     pub fn request_keyframe(&mut self, now: Instant, stream_index: usize) {
         let stream = &mut self.streams[stream_index];
         if now >= stream.next_keyframe_request_at
-            && let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(stream.mid, None)
+            && let Some(rtp_stream) = self.rtc.direct_api().stream_rx_by_mid(stream.mid, stream.rid)
         {
             stream.next_keyframe_request_at = now + KEYFRAME_REQUEST_INTERVAL;
             rtp_stream.request_keyframe(KeyframeRequestKind::Pli);
@@ -368,15 +374,17 @@ impl WhipReceiver {
                 Ok(Output::Event(Event::Closed)) => break,
                 Ok(Output::Event(Event::MediaData(data))) => self.handle_media(data),
                 Ok(Output::Event(_)) => {}
-                Err(RtcError::Packet(mid, ..)) => self.report_data_loss(mid),
+                Err(RtcError::Packet(mid, ..)) => self.report_data_loss(mid, None),
                 Err(error) => return Err(error.into()),
             }
         }
         Ok(WhipOutput::Closed)
     }
 
-    fn report_data_loss(&mut self, mid: Mid) {
-        for stream in self.streams.iter_mut().filter(|it| it.mid == mid && it.has_frames) {
+    /// Without `rid`, the loss may be in any layer of `mid`.
+    fn report_data_loss(&mut self, mid: Mid, rid: Option<Rid>) {
+        let is_affected = |it: &WhipStream| it.mid == mid && (rid.is_none() || it.rid == rid);
+        for stream in self.streams.iter_mut().filter(|it| is_affected(it) && it.has_frames) {
             stream.assembler.handle_loss(LossCause::MissingPackets);
         }
     }
@@ -396,8 +404,9 @@ impl WhipReceiver {
     }
 
     fn handle_media(&mut self, data: MediaData) {
-        let Some(stream_index) = self.streams.iter().position(|stream| stream.mid == data.mid)
-        else {
+        let is_source =
+            |it: &WhipStream| it.mid == data.mid && (it.rid.is_none() || it.rid == data.rid);
+        let Some(stream_index) = self.streams.iter().position(is_source) else {
             return;
         };
         // An encoder replaces the previous one only once its media arrives.
@@ -413,7 +422,7 @@ impl WhipReceiver {
             self.events.push_back(SourceEvent::Warning(warning));
         }
         if !data.contiguous {
-            self.report_data_loss(data.mid);
+            self.report_data_loss(data.mid, self.streams[stream_index].rid);
         }
         self.streams[stream_index].has_frames = true;
         // Chromium probes its bandwidth with padding packets, which str0m emits as empty frames.
@@ -441,7 +450,9 @@ impl WhipReceiver {
             self.events.push_back(SourceEvent::AssumedPause { stream_index, duration_us });
         }
         let assembler = &mut self.streams[stream_index].assembler;
-        if frame_time.is_audio {
+        if self.synchronizer.is_resuming(stream_index) {
+            assembler.frames.push(Err(LossCause::LateResumption));
+        } else if frame_time.is_audio {
             assembler.frames.push(Ok((time_us, data.data.to_vec())));
         } else {
             assembler.handle_part(self.now, frame_time.rtp_timestamp, time_us, &data.data);

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use str0m::change::SdpOffer;
 use str0m::format::{Codec, CodecConfig, CodecSpec, PayloadParams};
-use str0m::media::{Mid, Pt};
-use trackmesh_protocol::limits::MAX_TRACKS_PER_HOST;
+use str0m::media::{Mid, Pt, Rid};
+use trackmesh_protocol::limits::{MAX_RENDITIONS_PER_TRACK, MAX_TRACKS_PER_HOST};
 
 const MAX_OFFER_BYTES: usize = 256 << 10;
 const DYNAMIC_PAYLOAD_TYPES: Range<u8> = 96..128;
@@ -25,15 +25,23 @@ pub(super) fn parse_offer(text: &str) -> Result<SdpOffer, String> {
     if line_count > MAX_TRACKS_PER_HOST {
         return Err(format!("media_line_count={line_count} exceeds {MAX_TRACKS_PER_HOST}"));
     }
-    if let Some(line) = offer.media_lines.iter().find(|line| line.simulcast().is_some()) {
-        return Err(format!("mid={} uses simulcast; set the encoder to 1 layer", line.mid()));
+    for line in &offer.media_lines {
+        let layer_count = line.simulcast().map_or(0, |simulcast| simulcast.send.len());
+        let max_count =
+            if line.typ.to_string() == "video" { MAX_RENDITIONS_PER_TRACK + 1 } else { 1 };
+        if layer_count > max_count {
+            let mid = line.mid();
+            return Err(format!("layer_count={layer_count} of mid={mid} exceeds {max_count}"));
+        }
     }
     Ok(offer)
 }
 
-/// A media line on which the encoder sends.
+/// A media line on which the encoder sends, or one of its simulcast layers.
 pub(super) struct OfferedStream {
     pub mid: Mid,
+    pub rid: Option<Rid>,
+    pub layer_index: usize,
     pub codec_names: String,
     pub answers_nacks: bool,
 }
@@ -56,7 +64,7 @@ pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
     let has_rtx = lines.clone().flat_map(|line| line.rtp_params()).any(|it| it.resend().is_some());
     lines
         .filter(|line| line.direction().is_sending())
-        .map(|line| {
+        .flat_map(|line| {
             let parameters = line.rtp_params();
             let mut names: Vec<_> =
                 parameters.iter().map(|entry| describe_codec(entry.spec())).collect();
@@ -64,7 +72,16 @@ pub(super) fn list_offered_streams(offer: &SdpOffer) -> Vec<OfferedStream> {
             let answers_nacks = parameters
                 .iter()
                 .any(|entry| entry.fb_nack() || entry.spec().codec == Codec::Opus && !has_rtx);
-            OfferedStream { mid: line.mid(), codec_names: names.join(", "), answers_nacks }
+            let layers = line.simulcast().into_iter().flat_map(|simulcast| simulcast.send.0);
+            let mut rids = Vec::from_iter(layers.map(|it| Some(it.restriction_id.0[..].into())));
+            rids.resize(rids.len().max(1), None);
+            rids.into_iter().enumerate().map(move |(layer_index, rid)| OfferedStream {
+                mid: line.mid(),
+                rid,
+                layer_index,
+                codec_names: names.join(", "),
+                answers_nacks,
+            })
         })
         .collect()
 }

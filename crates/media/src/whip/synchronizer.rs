@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use crate::ingest::MAX_ARRIVAL_AGE_US;
+
 /// A correction takes at most this fraction of the time by which a stream advances.
 const SLEW_DIVISOR: i64 = 10;
 /// Smaller errors are the jitter of the reports.
@@ -304,6 +306,16 @@ impl Synchronizer {
         }
         self.streams.insert(stream_index, stream);
         stream_time_us + stream.offset_us
+    }
+
+    /// Returns whether the stream's latest frame may follow a pause that its time still lacks.
+    /// Repeated pauses would count as the encoder's buffering, and so delay all streams.
+    pub fn is_resuming(&self, stream_index: usize) -> bool {
+        let resumption = self.streams.get(&stream_index).and_then(|stream| stream.resumption);
+        resumption.is_some_and(|it| {
+            self.last_arrival_us - it.arrival_us < PAUSE_CONFIRMATION_US
+                || it.age_us - it.previous_age_us > MAX_ARRIVAL_AGE_US
+        })
     }
 
     /// Makes the stream start again at the arrival of its next frame.

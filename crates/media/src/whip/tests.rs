@@ -668,26 +668,46 @@ fn repeated_pauses_of_the_audio_clock_keep_lip_sync() {
 }
 
 #[test]
-#[should_panic(expected = "the pauses delay the video")]
-fn known_issue_repeated_pauses_of_all_streams_add_delay() {
-    let mut pipeline = IngestPipeline::with_independent_streams();
-    pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
-    for time_ms in (0..20_000_i64).step_by(20) {
-        let is_near_end = |range: std::ops::Range<i64>| {
-            [10_000, 12_500, 15_000].iter().any(|end_ms| range.contains(&(time_ms - end_ms)))
-        };
-        // Audio is behind by its pause until the synchronizer has confirmed that.
-        let audio_ms = time_ms - if is_near_end(0..100) { 2_000 } else { 0 };
-        let video_ms = Some(time_ms).filter(|_| !is_near_end(0..40));
-        let now = SessionTimestamp(60_000_000 + time_ms.cast_unsigned() * 1000);
-        for (index, frame_ms) in [Some(audio_ms), video_ms].into_iter().enumerate() {
-            let Some(frame_ms) = frame_ms.filter(|_| !is_near_end(-2_000..0)) else { continue };
-            let frame = build_frame(index, frame_ms * 1000, build_payload(Codec::Opus, 1));
-            let timestamp = pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp;
-            assert!(
-                time_ms < 17_000 || timestamp.0 < now.0 + 100_000,
-                "the pauses delay the video"
-            );
+fn repeated_pauses_of_all_streams_add_no_delay() {
+    for (pause_ms, video_delay_ms) in [(250, 40), (400, 40), (2_000, 0), (2_000, 40), (2_000, 200)]
+    {
+        let mut synchronizer = Synchronizer::new(true);
+        let mut pipeline = IngestPipeline::with_independent_streams();
+        pipeline.set_streams(&[Codec::Opus.into(), Codec::Opus.into()], SessionTimestamp(0));
+        let ends_ms = [0, 1, 2].map(|index| 10_000 + index * (pause_ms + 500));
+        let mut dropped_count = 0;
+        for time_ms in (0..20_000_i64).step_by(10) {
+            let paused_ms = pause_ms * ends_ms.iter().filter(|it| **it <= time_ms).count() as i64;
+            let now = SessionTimestamp(60_000_000 + time_ms.cast_unsigned() * 1000);
+            for (index, rtp_ms, delay_ms) in
+                [(0, time_ms - paused_ms, 0), (1, time_ms, video_delay_ms)]
+            {
+                if ends_ms.iter().any(|end_ms| (-pause_ms..delay_ms).contains(&(time_ms - end_ms)))
+                {
+                    continue;
+                }
+                let (is_audio, arrival_us, rtp_timestamp) =
+                    (index == 0, time_ms * 1000, 48 * rtp_ms as u32);
+                let time = RtpFrameTime {
+                    is_audio,
+                    arrival_us,
+                    rtp_timestamp,
+                    clock_rate: 48_000,
+                    report: None,
+                };
+                let time_us = synchronizer.map_frame(index, time);
+                if synchronizer.is_resuming(index) {
+                    dropped_count += 1;
+                    continue;
+                }
+                let frame = build_frame(index, time_us, build_payload(Codec::Opus, 1));
+                let timestamp = pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp;
+                assert!(
+                    time_ms < ends_ms[2] + 2_000 || timestamp.0.abs_diff(now.0) < 100_000,
+                    "pause_ms={pause_ms} video_delay_ms={video_delay_ms} time_ms={time_ms}"
+                );
+            }
         }
+        assert!(dropped_count * 10 <= 3 * (100 + video_delay_ms), "dropped_count={dropped_count}");
     }
 }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::hint::black_box;
 use std::time::Instant;
 
-use model::{GLOBAL, HEAVY, HOME_NETWORKS, OVERLOAD, Parameters, REFERENCE, Session};
+use model::{GLOBAL, HEAVY, HOME_NETWORKS, OVERLOAD, Parameters, REAL_SHOW, REFERENCE, Session};
 use trackmesh_planner::{compute_host_loads, plan_session, validate_delta};
 use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::plan::DegradationState::{Downgraded, Shed, Staged, Unprotected};
@@ -21,7 +21,7 @@ const CHANGE_COUNT: u32 = 20;
 /// Subscriptions of each kind that a scene change replaces at each host.
 const SCENE_REPLACED_COUNT: usize = 2;
 
-const WORKLOADS: [(&str, Parameters); 9] = [
+const WORKLOADS: [(&str, Parameters); 13] = [
     ("reference", REFERENCE),
     ("global", GLOBAL),
     ("heavy", HEAVY),
@@ -31,6 +31,10 @@ const WORKLOADS: [(&str, Parameters); 9] = [
     ("overload-relays", Parameters { relay_count: 2, ..OVERLOAD }),
     ("home-networks", HOME_NETWORKS),
     ("large-session", Parameters { performer_count: 100, ..REFERENCE }),
+    ("real-show", REAL_SHOW),
+    ("real-show-18", Parameters { uplink_bps: 18_000_000, ..REAL_SHOW }),
+    ("real-show-overload", Parameters { uplink_bps: 7_000_000, ..REAL_SHOW }),
+    ("real-show-large", Parameters { performer_count: 100, ..REAL_SHOW }),
 ];
 
 #[derive(Default)]
@@ -63,10 +67,10 @@ impl Samples {
             let was_served = |rendition| {
                 parents.contains_key(&(StreamId { track: entry.track, rendition }, entry.host))
             };
-            [Staged, Shed].contains(&entry.state) && (0..2).any(was_served)
+            [Staged, Shed].contains(&entry.state) && (0..4).any(was_served)
         });
         self.add_sample(format!("{event}: interrupted subscriptions"), interrupted.count() as f64);
-        for state in [Staged, Shed, Unprotected] {
+        for state in [Staged, Shed, Unprotected, Downgraded] {
             self.add_sample(
                 format!("{event}: {state:?} after one delta"),
                 session.count_degradations(state) as f64,

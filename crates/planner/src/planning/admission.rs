@@ -1,43 +1,34 @@
 //! Decides which subscriptions are served, and with which rendition.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use trackmesh_protocol::ids::TrackId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 
-use super::draft::{Draft, Rank, Stream, StreamIndex};
+use super::draft::{Draft, Stream, StreamIndex};
+use super::fairness::FairQueue;
 use super::network::HostIndex;
 use super::placement::Guarantee;
 use super::release::Release;
+use super::target::Request;
 use super::tree::Node;
 
 /// Failed searches after which one run adds only leaves to a stream. Bounds the time in overload.
-const MAX_FAILED_SEARCHES: u8 = 3;
-
-/// A subscription whose publisher and subscriber are up, and that is not served at full quality.
-struct Request {
-    host: HostIndex,
-    /// From full quality to the lowest rendition.
-    renditions: Range<StreamIndex>,
-    rank: Rank,
-    since_version: u64,
-}
+pub const MAX_FAILED_SEARCHES: u8 = 3;
 
 impl Draft<'_> {
     /// Serves what fits, and returns the subscriptions that are inactive or shed.
     pub fn admit_subscriptions(&mut self) -> Vec<Degradation> {
         let mut unserved = Vec::new();
         let mut requests = self.collect_requests(&mut unserved);
-        if requests.is_empty() {
-            return unserved;
-        }
         requests.sort_by_key(|request| {
             // Small trees have the fewest possible parents, so they choose first.
             let subscriber_count = self.streams[request.renditions.start].count_subscriptions();
-            (Reverse(request.rank), request.since_version, subscriber_count)
+            let is_hub = self.network.hubs.contains(&request.host);
+            (Reverse(request.rank), !is_hub, request.since_version, subscriber_count)
         });
         let is_overloaded = self.is_overloaded;
         // In overload, the runs for the retirements of one change leave the search to the last of them.
@@ -74,7 +65,7 @@ impl Draft<'_> {
         }
         self.forbids_new_reserve = false;
         self.readmit_preempted_audio(&unserved);
-        self.upgrade_renditions(&requests);
+        self.upgrade_renditions();
         self.add_preempted_entries(&mut unserved);
         unserved
     }
@@ -115,47 +106,32 @@ impl Draft<'_> {
         self.failed_releases.clear();
     }
 
-    /// Returns the requests, and adds the subscriptions that no uplink could serve to `unserved`.
+    /// Returns the subscriptions that are in no tree, and adds those that no uplink could serve to `unserved`.
     fn collect_requests(&self, unserved: &mut Vec<Degradation>) -> Vec<Request> {
         let mut requests = Vec::new();
         for (id, track) in &self.input.manifest.tracks {
             let renditions = self.find_renditions(*id);
             let primary = &self.streams[renditions.start].tree;
-            for (host_id, subscription) in &track.subscriptions {
-                let first = renditions.start
-                    + self.streams[renditions.clone()].partition_point(|stream| {
-                        !self.downlink_limits.permits_stream(stream.id, *host_id)
-                    });
+            for host_id in track.subscriptions.keys() {
                 let (state, cause) = match self.network.find_host(*host_id) {
                     _ if primary.nodes().is_empty() => {
                         (DegradationState::Inactive, DegradationCause::PublisherDown)
                     }
                     None => (DegradationState::Inactive, DegradationCause::SubscriberDown),
-                    Some(_) if first == renditions.end => {
+                    Some(host) => {
+                        let mut nodes = (self.streams[renditions.clone()].iter())
+                            .filter_map(|stream| stream.tree.find_node(host));
+                        if nodes.any(|node| node.is_subscriber) {
+                            continue;
+                        }
+                        if let Some(request) = self.create_request(renditions.clone(), host) {
+                            requests.push(request);
+                            continue;
+                        }
                         (DegradationState::Shed, DegradationCause::DownlinkCapacity)
                     }
-                    Some(host) => {
-                        let tree = &self.streams[first].tree;
-                        if !tree.find_node(host).is_some_and(|node| node.is_subscriber) {
-                            requests.push(Request {
-                                host,
-                                renditions: first..renditions.end,
-                                rank: Rank::new(track.kind, subscription),
-                                since_version: subscription.since_version,
-                            });
-                        }
-                        continue;
-                    }
                 };
-                unserved.push(Degradation {
-                    track: *id,
-                    host: *host_id,
-                    state,
-                    cause,
-                    reservation: None,
-                    unprotected_cause: None,
-                    awaits_resumption: false,
-                });
+                unserved.push(Degradation::new(*id, *host_id, state, cause));
             }
         }
         requests
@@ -171,8 +147,7 @@ impl Draft<'_> {
         is_admitted
     }
 
-    /// Calls `admit_request` for each of `requests`, which have one rank, and returns those that
-    /// fail. Interrupted subscriptions go first, and then always the host with the fewest tracks.
+    /// Calls `admit_request` for each of `requests`, which have one rank, and returns those that fail.
     fn admit_fairly<'r>(
         &mut self,
         requests: &[&'r Request],
@@ -181,33 +156,10 @@ impl Draft<'_> {
     ) -> Vec<&'r Request> {
         let Some(first) = requests.first() else { return Vec::new() };
         let kind = self.streams[first.renditions.start].kind;
-        let mut track_counts = vec![0u32; self.network.hosts.len()];
-        for stream in self.streams.iter().filter(|stream| stream.kind == kind) {
-            stream
-                .tree
-                .nodes()
-                .iter()
-                .for_each(|node| track_counts[node.host] += u32::from(node.is_subscriber));
-        }
-        let mut queue =
-            BinaryHeap::from_iter(requests.iter().enumerate().map(|(index, request)| {
-                Reverse((!self.is_running(request), track_counts[request.host], index))
-            }));
-        let mut failed = Vec::new();
-        while let Some(Reverse((is_new, queued_count, index))) = queue.pop() {
-            let request = requests[index];
+        FairQueue::new(self, kind, requests, |_, _| true).serve_requests(|request| {
             self.forbids_new_reserve = limits_reserve && self.has_excess_reserve();
-            let track_count = &mut track_counts[request.host];
-            if queued_count < *track_count {
-                queue.push(Reverse((is_new, *track_count, index)));
-            } else if self.admit_request(request, self.is_overloaded, failure_counts) {
-                *track_count += 1;
-            } else {
-                failed.push(request);
-            }
-        }
-        failed.sort_by_key(|request| track_counts[request.host]);
-        failed
+            self.admit_request(request, self.is_overloaded, failure_counts)
+        })
     }
 
     /// Returns whether the committed plan reports `request` as shed.
@@ -215,19 +167,6 @@ impl Draft<'_> {
         let track = self.streams[request.renditions.start].id.track;
         crate::find_degradation(self.input.plan, track, self.network.hosts[request.host].id)
             .is_some_and(|entry| entry.state == DegradationState::Shed)
-    }
-
-    /// Returns whether the committed plan serves `request` with any rendition.
-    fn is_running(&self, request: &Request) -> bool {
-        let streams = &self.streams[request.renditions.clone()];
-        streams.iter().any(|stream| stream.find_committed_node(request.host).is_some())
-    }
-
-    /// Returns the stream and node of the request's host, preferring one that delivers.
-    fn find_request_node(&self, request: &Request) -> Option<(StreamIndex, Node)> {
-        (request.renditions.clone())
-            .filter_map(|stream| Some((stream, self.streams[stream].tree.find_node(request.host)?)))
-            .min_by_key(|(_, node)| !node.is_subscriber)
     }
 
     /// Serves `request` with protection and without degrading another subscription.
@@ -245,18 +184,22 @@ impl Draft<'_> {
             return false;
         }
         let Range { start, end } = request.renditions;
-        let mut streams = if lowest_only { end - 1 } else { start }..end;
-        // A staged subscription could wait seconds for the keyframe of another track's upgrade.
+        let streams = if lowest_only { end - 1 } else { start }..end;
+        // A lower rendition bridges the wait of a staged subscription, unless the upgrade from it is
+        // slow. Even then, staging could wait seconds for the keyframe of another track's upgrade.
         let avoids_staging = streams.len() > 1
-            && self.streams.iter().any(Stream::may_await_keyframe)
-            && !self.streams[start..end].iter().any(Stream::may_await_keyframe);
+            && (!self.streams[start].may_have_own_encoder()
+                || (self.streams.iter().any(Stream::may_await_keyframe)
+                    && !self.streams[start..end].iter().any(Stream::may_await_keyframe)));
         let node = Node::new_detached(request.host, true, false);
         if avoids_staging
             && streams.clone().any(|stream| self.insert_leaf(stream, node, Guarantee::Protected))
         {
             return true;
         }
-        streams.any(|stream| {
+        // Only a tree above the target may have a supplier with a link or with room.
+        let oversized = (request.best_stream..start).rev().filter(|_| !lowest_only);
+        streams.chain(oversized).any(|stream| {
             let may_search = failure_counts[stream] < MAX_FAILED_SEARCHES;
             let is_inserted = self.insert_subscriber(stream, request.host, may_search);
             failure_counts[stream] += u8::from(may_search && !is_inserted);
@@ -292,9 +235,9 @@ impl Draft<'_> {
         // Without a link to the publisher, only a better rendition may have a supplier.
         let host = request.host;
         let mut candidates =
-            request.renditions.clone().rev().map(|it| (it, self.list_linked_suppliers(it, host)));
+            request.list_streams().rev().map(|it| (it, self.list_linked_suppliers(it, host)));
         let Some((stream, suppliers)) = candidates.find(|(_, hosts)| !hosts.is_empty()) else {
-            let streams = &self.streams[request.renditions.clone()];
+            let streams = &self.streams[request.list_streams()];
             let mut nodes = streams.iter().flat_map(|stream| stream.tree.nodes());
             return Err(if nodes.any(|node| self.network.get_link(host, node.host).is_usable) {
                 DegradationCause::DelayBudget
@@ -302,7 +245,8 @@ impl Draft<'_> {
                 DegradationCause::NoLink
             });
         };
-        let request = &Request { renditions: request.renditions.start..stream + 1, ..*request };
+        let renditions = request.renditions.start.min(stream)..stream + 1;
+        let request = &Request { renditions, ..*request };
         if let [supplier] = suppliers[..]
             && self.insert_below_only_supplier(stream, host, supplier)
         {
@@ -336,13 +280,20 @@ impl Draft<'_> {
     }
 
     /// Lists the nodes of `stream`, and the relay nodes that could join it, that can supply `host`.
+    /// Without any, lists one performer that could join it.
     fn list_linked_suppliers(&self, stream: StreamIndex, host: HostIndex) -> Vec<HostIndex> {
-        let relays = self.network.relays.iter().copied().filter(|relay| {
+        let can_join = |relay: &HostIndex| {
             self.network.get_link(host, *relay).is_usable
                 && self.streams[stream].tree.find_index(*relay).is_none()
                 && !self.list_linked_hosts(stream, *relay).is_empty()
-        });
-        self.list_linked_hosts(stream, host).into_iter().chain(relays).collect()
+        };
+        let mut suppliers = self.list_linked_hosts(stream, host);
+        suppliers.extend(self.network.relays.iter().copied().filter(can_join));
+        if suppliers.is_empty() {
+            suppliers
+                .extend(self.list_relaying_performers(stream, host).into_iter().find(can_join));
+        }
+        suppliers
     }
 
     /// Adds `host` without a backup, if necessary after moving other edges away from `supplier`.
@@ -389,72 +340,11 @@ impl Draft<'_> {
         Some(self.find_request_node(request).map(drop).ok_or(DegradationCause::RouteTransition))
     }
 
-    fn upgrade_renditions(&mut self, requests: &[Request]) {
-        let mut failure_counts = vec![0; self.streams.len()];
-        // The upgrade of a running subscription awaits a keyframe, which delays retirements.
-        let has_staged_node = self.has_staged_node();
-        // Each uplink keeps room for one lowest rendition. Otherwise a later subscription would
-        // fit only by interrupting a running one.
-        let upgradable =
-            requests.iter().filter(|request| self.is_overloaded && request.renditions.len() > 1);
-        let margins_bps =
-            upgradable.map(|request| self.streams[request.renditions.end - 1].usage.copy_bps);
-        let margin_bps = margins_bps.min().unwrap_or(0);
-        self.network.hosts.iter_mut().for_each(|host| host.budget_bps -= margin_bps);
-        for request in requests {
-            if !(has_staged_node && self.is_running(request)) {
-                self.upgrade_rendition(request, &mut failure_counts);
-            }
-        }
-        self.network.hosts.iter_mut().for_each(|host| host.budget_bps += margin_bps);
-    }
-
-    /// Moves a served request to the best rendition that fits without interrupting any subscriber.
-    fn upgrade_rendition(&mut self, request: &Request, failure_counts: &mut [u8]) {
-        let Some((current, node)) = self.find_request_node(request) else { return };
-        if self.is_running(request) && self.is_track_changing(request.renditions.clone(), current) {
-            return;
-        }
-        let (node, release) = (node.to_detached(), Release { is_staged: node.is_staged, depth: 0 });
-        let may_move_edges = !self.streams.iter().any(Stream::may_await_keyframe);
-        let better_renditions = request.renditions.start..current;
-        for (stream, failure_count) in
-            better_renditions.clone().zip(&mut failure_counts[better_renditions])
-        {
-            let may_search = may_move_edges && *failure_count < MAX_FAILED_SEARCHES;
-            let unprotected_count = self.streams[current].tree.count_unprotected_nodes();
-            if self.run_transaction(|draft| {
-                (draft.insert_leaf(stream, node, Guarantee::Protected)
-                    || (may_search && draft.insert_by_moving_edges(stream, node, release)))
-                    && draft.remove_subscriber(current, node.host, None).len() == 1
-                    && draft.streams[current].tree.count_unprotected_nodes() <= unprotected_count
-            }) {
-                return;
-            }
-            *failure_count += u8::from(may_search);
-        }
-    }
-
-    /// Returns whether an upgrade from `current` must wait. The publisher defers the route that drops
-    /// the subscriber until a keyframe, which would also defer each host that the route adds.
-    fn is_track_changing(&self, renditions: Range<StreamIndex>, current: StreamIndex) -> bool {
-        let state = &self.streams[current];
-        self.streams[renditions].iter().any(|stream| stream.is_in_transition)
-            || (state.tree.nodes().iter())
-                .any(|node| node.is_subscriber && state.find_committed_node(node.host).is_none())
-    }
-
     /// Adds the subscriptions that preemption removed to `unserved`.
     fn add_preempted_entries(&self, unserved: &mut Vec<Degradation>) {
         for request in self.collect_requests(&mut Vec::new()) {
-            if self.find_request_node(&request).is_none() {
-                let cause = DegradationCause::UplinkCapacity;
-                unserved.push(self.create_shed_entry(
-                    request.renditions.start,
-                    request.host,
-                    cause,
-                ));
-            }
+            let cause = DegradationCause::UplinkCapacity;
+            unserved.push(self.create_shed_entry(request.renditions.start, request.host, cause));
         }
         // The sort is stable, so an earlier entry with a specific cause remains.
         unserved.sort_by_key(|entry| (entry.track, entry.host));
@@ -468,14 +358,6 @@ impl Draft<'_> {
         cause: DegradationCause,
     ) -> Degradation {
         let (track, host) = (self.streams[stream].id.track, self.network.hosts[host].id);
-        Degradation {
-            track,
-            host,
-            state: DegradationState::Shed,
-            cause,
-            reservation: None,
-            unprotected_cause: None,
-            awaits_resumption: false,
-        }
+        Degradation::new(track, host, DegradationState::Shed, cause)
     }
 }

@@ -23,6 +23,33 @@ impl Draft<'_> {
         }
     }
 
+    /// Moves the subscribers that `stream` cannot reach to another rendition, the nearest lower one
+    /// first. All hosts that reach both ends of a cut may subscribe to those.
+    pub fn switch_interrupted_subscribers(&mut self, stream: StreamIndex) {
+        let tree = &self.streams[stream].tree;
+        let hosts =
+            tree.select_hosts(|node| node.is_subscriber && tree.get_path(node.host).is_interrupted);
+        for host in hosts.into_iter().rev() {
+            let state = &self.streams[stream];
+            let request = self.create_request(self.find_renditions(state.id.track), host);
+            let Some(request) = request.filter(|_| state.usage.count_children(host) == 0) else {
+                continue;
+            };
+            let others =
+                (stream + 1..request.renditions.end).chain((request.best_stream..stream).rev());
+            let node = Node::new_detached(host, true, false);
+            let insert = |draft: &mut Self, other| {
+                [Guarantee::Protected, Guarantee::Unprotected]
+                    .into_iter()
+                    .any(|guarantee| draft.insert_leaf(other, node, guarantee))
+            };
+            if others.into_iter().any(|other| insert(self, other)) {
+                self.remove_hosts(stream, &[host]);
+                self.prune_relays(stream);
+            }
+        }
+    }
+
     /// A node that its backup supplies moves only to a protected alternative. Any other takes the
     /// best parent that fits, or is reported as shed.
     fn replace_broken_parent(&mut self, stream: StreamIndex, node: Node) {

@@ -11,11 +11,15 @@ pub const TAIL_LATENCY_MS: f32 = 70.0;
 /// The cost of changing the parent or backup of a committed node.
 pub const MOVE_COST_MS: f32 = 20.0;
 const UNPROTECTED_COST_MS: f32 = 1000.0;
+/// A tree's cost counts latency about this many times as much as a placement does.
+const TREE_RECOVERY_WEIGHT: f32 = 3.0;
 /// The share of a burst that counts as latency, for each child after the first. Relays forward each
 /// packet on arrival, so short bursts along a path overlap and only long ones add delay.
 const BURST_WEIGHT_PER_SIBLING: f32 = 0.1;
 /// The price of 1 Mbit/s on a full uplink. It falls with the fourth power of utilization.
 const FULL_UPLINK_PRICE_MS: f32 = 100.0;
+/// The price of 1 Mbit/s of the capacity that a publisher needs for its own renditions.
+const DISPLACEMENT_PRICE_MS: f32 = 1000.0;
 /// The cost of 1 ms of mean queue on an uplink, which delays every stream that passes it.
 const QUEUE_WEIGHT: f32 = 20.0;
 const KEYFRAME_INTERVAL_MS: f32 = 2000.0;
@@ -31,7 +35,7 @@ impl Draft<'_> {
         BURST_WEIGHT_PER_SIBLING * weighted_kilobits as f32 * self.compute_ms_per_kilobit(host)
     }
 
-    fn compute_ms_per_kilobit(&self, host: HostIndex) -> f32 {
+    pub fn compute_ms_per_kilobit(&self, host: HostIndex) -> f32 {
         1e6 / self.network.hosts[host].ceiling_bps.max(1) as f32
     }
 
@@ -52,6 +56,19 @@ impl Draft<'_> {
             load_bps + added_count * usage.copy_bps,
             squared_bursts + usage.compute_squared_burst_change(host, added_count),
         ) - compute_cost_ms(load_bps, squared_bursts)
+            + self.compute_displacement_cost_ms(
+                host,
+                usage.compute_further_copy_change(host, added_count),
+            )
+    }
+
+    /// Returns the price of what `added_bps` of further copies take from the renditions of `host`.
+    fn compute_displacement_cost_ms(&self, host: HostIndex, added_bps: i64) -> f32 {
+        let used_bps = self.ledger.further_copies_bps[host];
+        let compute_excess_bps =
+            |used_bps: i64| (used_bps - self.network.hosts[host].spare_bps).max(0);
+        let displaced_bps = compute_excess_bps(used_bps + added_bps) - compute_excess_bps(used_bps);
+        DISPLACEMENT_PRICE_MS * to_megabits(displaced_bps)
     }
 
     /// Returns the expected delay of the largest frame at each node, with penalties for loss.
@@ -70,10 +87,13 @@ impl Draft<'_> {
     pub fn compute_subscriber_costs_ms(&self, stream: &Stream) -> impl Iterator<Item = f32> {
         let nodes = stream.tree.nodes().iter().zip(stream.tree.paths());
         nodes
-            .zip(self.compute_latencies_ms(stream))
+            .zip(
+                self.compute_latencies_ms(stream).into_iter().zip(self.list_recovery_paths(stream)),
+            )
             .filter(|((node, _), _)| node.is_subscriber)
-            .map(|((_, path), latency_ms)| {
+            .map(|((_, path), (latency_ms, recovery_path))| {
                 compute_latency_cost_ms(latency_ms)
+                    + recovery_path.compute_cost_ms() * TREE_RECOVERY_WEIGHT
                     + f32::from(path.unprotected_count) * UNPROTECTED_COST_MS
             })
     }

@@ -65,7 +65,7 @@ impl Draft<'_> {
         let node_count = stream.tree.nodes().iter().filter(|node| !node.is_staged).count().max(1);
         let Some(routes) = stream.routes else { return node_count > 1 };
         let route = &routes.current;
-        node_count != route.get_planned_nodes().len()
+        node_count + stream.detached_monitors.len() != route.get_planned_nodes().len()
             || (node_count > 1
                 && (node_count != stream.committed_nodes.len()
                     || (stream.bitrate_bps, stream.track_name)
@@ -130,39 +130,39 @@ impl Draft<'_> {
         nodes
     }
 
-    fn collect_degradations(&self, stream: &Stream, degradations: &mut Vec<Degradation>) {
+    pub fn collect_degradations(&self, stream: &Stream, degradations: &mut Vec<Degradation>) {
         let tree = &stream.tree;
         for (node, path) in tree.nodes().iter().zip(tree.paths()) {
             let is_broken = |supplier| tree.is_supply_broken(&self.network, node.host, supplier);
             let unprotected_cause = if node.parent.into_iter().chain(node.backup).any(is_broken) {
                 Some(DegradationCause::NoLink)
             } else {
-                (path.unprotected_count > 0).then(|| self.find_unprotected_cause(stream, node.host))
+                (path.unprotected_count > 0 || path.needs_indispensable_host)
+                    .then(|| self.find_unprotected_cause(stream, node.host))
             };
-            let (state, cause) = if !node.is_subscriber {
+            let host = self.network.hosts[node.host].id;
+            let target = self.targets.get_target(stream.id.track, host);
+            let (state, cause) = if !node.is_subscriber || self.input.manifest.is_monitor(host) {
                 continue;
             } else if node.is_staged {
                 (DegradationState::Staged, DegradationCause::RouteTransition)
             } else if path.is_interrupted {
                 (DegradationState::Shed, DegradationCause::NoLink)
-            } else if stream.id.rendition > 0 {
+            } else if stream.id.rendition > target.rendition {
                 (DegradationState::Downgraded, self.find_downgrade_cause(stream, node.host))
             } else if let Some(cause) = unprotected_cause {
                 (DegradationState::Unprotected, cause)
             } else {
                 continue;
             };
-            let host = self.network.hosts[node.host].id;
             let reservation = self.create_reservation(stream, node);
+            let pending_upgrade = self.pending_upgrades.get(&(stream.id.track, node.host));
             degradations.push(Degradation {
-                track: stream.id.track,
-                host,
-                state,
-                cause,
                 reservation,
-                awaits_resumption: false,
                 unprotected_cause: unprotected_cause
                     .filter(|_| state == DegradationState::Downgraded),
+                preparation_count: pending_upgrade.copied().unwrap_or(0),
+                ..Degradation::new(stream.id.track, host, state, cause)
             });
         }
     }
@@ -171,6 +171,9 @@ impl Draft<'_> {
         let renditions = &self.streams[self.find_renditions(stream.id.track)];
         match renditions.iter().rfind(|other| other.id < stream.id) {
             None => DegradationCause::RenditionNotSent,
+            Some(_) if self.pending_upgrades.contains_key(&(stream.id.track, host)) => {
+                DegradationCause::RouteTransition
+            }
             Some(better)
                 if self.downlink_limits.permits_stream(better.id, self.network.hosts[host].id) =>
             {

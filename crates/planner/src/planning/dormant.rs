@@ -17,7 +17,7 @@ use super::network::clamp_bitrate;
 use crate::{PlanInput, find_degradation};
 
 impl Draft<'_> {
-    /// Gives a capacity cause to each inactive subscription that may need a new plan after its
+    /// Marks each inactive subscription that may need a new plan after its
     /// host's return: it was shed before, or its dormant path has a supplier without spare uplink.
     /// `routes` are the current routes that have dormant nodes after this run.
     pub fn report_dormant_shortfalls(
@@ -40,25 +40,23 @@ impl Draft<'_> {
             degradations.iter_mut().filter(|entry| entry.state == DegradationState::Inactive);
         for entry in inactive {
             let publisher = self.input.manifest.tracks[&entry.track].publisher;
-            let lacks_capacity = match is_supplied.get(&(entry.track, entry.host)) {
+            entry.may_lack_capacity = match is_supplied.get(&(entry.track, entry.host)) {
                 Some(is_supplied) => !is_supplied,
                 None => {
                     [publisher, entry.host].into_iter().all(|host| self.input.is_joined(host))
                         && find_degradation(self.input.plan, entry.track, entry.host).is_some_and(
                             |old| {
-                                matches!(
-                                    old.cause,
-                                    DegradationCause::UplinkCapacity
-                                        | DegradationCause::BackupCapacity
-                                        | DegradationCause::RouteTransition
-                                )
+                                old.may_lack_capacity
+                                    || matches!(
+                                        old.cause,
+                                        DegradationCause::UplinkCapacity
+                                            | DegradationCause::BackupCapacity
+                                            | DegradationCause::RouteTransition
+                                    )
                             },
                         )
                 }
             };
-            if lacks_capacity {
-                entry.cause = DegradationCause::UplinkCapacity;
-            }
         }
     }
 
@@ -93,9 +91,9 @@ impl Draft<'_> {
         route: &mut Route,
     ) {
         let Some(old_route) = stream.routes.map(|routes| &*routes.current) else { return };
-        if stream.track.is_none() || !self.input.is_joined(route.publisher()) {
+        let Some(track) = stream.track.filter(|_| self.input.is_joined(route.publisher())) else {
             return;
-        }
+        };
         let planned_count = route.nodes.len();
         for (index, node) in (0..).zip(&old_route.nodes).skip(1) {
             if !self.input.is_joined(node.host) || route.find_index(node.host).is_some() {
@@ -103,7 +101,7 @@ impl Draft<'_> {
             }
             let subscriber = node.subscriber
                 && self.is_dormant(stream, degradations, node.host, old_route.is_dormant(index));
-            if subscriber || self.input.manifest.hosts[&node.host].role == HostRole::Relay {
+            if subscriber || !(node.subscriber || track.subscriptions.contains_key(&node.host)) {
                 let old_suppliers = [node.parent, node.backup]
                     .map(|index| route.find_index(old_route.get_node(index?).host));
                 if let [parent @ Some(_), backup] =
@@ -118,18 +116,22 @@ impl Draft<'_> {
     }
 
     /// Lists the subscribers that `stream` gets as dormant nodes, because their subscriptions were saved
-    /// while they or the publisher were suspect. They take the best rendition that is in use.
+    /// while they or the publisher were suspect. They take the best rendition that is in use
+    /// and not above their target, or else that target.
     pub fn list_new_dormant_subscribers(&self, stream: &Stream) -> Vec<HostId> {
         let PlanInput { measurements, suspects, .. } = self.input;
         let track = (stream.track)
             .filter(|track| !suspects.is_empty() && self.input.is_joined(track.publisher));
         let Some(track) = track else { return Vec::new() };
-        let renditions = &self.streams[self.find_renditions(stream.id.track)];
-        let routes = renditions.iter().filter_map(|other| Some(&other.routes?.current));
-        let used_route = routes.clone().find(|route| route.nodes.len() > 1);
-        if used_route.map_or(renditions[0].id, |route| route.stream) != stream.id {
-            return Vec::new();
-        }
+        let renditions = self.find_renditions(stream.id.track);
+        let routes = (self.streams[renditions.clone()].iter())
+            .filter_map(|other| Some(&other.routes?.current));
+        let select_stream = |host| {
+            let target = self.streams[self.find_target_stream(renditions.clone(), host)].id;
+            let used_route =
+                routes.clone().find(|route| route.stream >= target && route.nodes.len() > 1);
+            used_route.map_or(target, |route| route.stream)
+        };
         let subscribers = track.subscriptions.keys().copied().filter(|host| {
             let downlink_bps =
                 measurements.get(host).and_then(|report| report.downlink_estimate_bps);
@@ -137,7 +139,8 @@ impl Draft<'_> {
                 && self.input.is_joined(*host)
                 && self.input.is_new_subscription(stream.id.track, *host)
                 && (stream.kind == TrackKind::Audio || downlink_bps.is_none())
-                && routes.clone().all(|route| route.find_index(*host).is_none())
+                && select_stream(*host) == stream.id
+                && routes.clone().flat_map(|route| route.iter_subscribers()).all(|it| it != *host)
         });
         subscribers.collect()
     }

@@ -8,6 +8,7 @@ use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::draft::Rank;
+use super::target::Targets;
 use crate::PlanInput;
 
 /// The rest of a downlink carries feedback and repairs, and drains the queue after a keyframe.
@@ -22,13 +23,19 @@ const MIN_VIDEO_MARGIN_BPS: u64 = 30_000;
 pub struct DownlinkLimits(BTreeMap<(TrackId, HostId), Option<u8>>);
 
 impl DownlinkLimits {
-    pub fn new(input: &PlanInput) -> Self {
+    pub fn new(input: &PlanInput, targets: &Targets) -> Self {
         let mut limits = Self(BTreeMap::new());
         for (host, measurement) in input.measurements {
             if let Some(estimate_bps) = measurement.downlink_estimate_bps {
                 let signaling_bps = measurement.links.len() as u64 * LINK_SIGNALING_BPS;
                 let capacity_bps = estimate_bps.saturating_sub(signaling_bps);
-                limits.add_host(input, *host, capacity_bps, measurement.downlink_reserve_bps);
+                limits.add_host(
+                    input,
+                    targets,
+                    *host,
+                    capacity_bps,
+                    measurement.downlink_reserve_bps,
+                );
             }
         }
         limits
@@ -39,10 +46,11 @@ impl DownlinkLimits {
         limit.is_none_or(|best| best.is_some_and(|best| stream.rendition >= best))
     }
 
-    /// Admits subscriptions at their lowest rendition, then upgrades them in the same order.
+    /// Admits subscriptions at their lowest rendition, then upgrades them by rank and slot area.
     fn add_host(
         &mut self,
         input: &PlanInput,
+        targets: &Targets,
         host: HostId,
         mut remaining_bps: u64,
         reserve_bps: u64,
@@ -53,8 +61,11 @@ impl DownlinkLimits {
             TrackKind::Video => reserve_bps,
         };
         let mut admitted = Vec::new();
-        for (id, track) in list_tracks_by_rank(input, host) {
-            let renditions = input.list_renditions(id).into_iter();
+        for (id, track) in list_tracks_by_rank(input, targets, host) {
+            let renditions = input.list_renditions(id);
+            let numbers = renditions.iter().map(|(stream, _)| stream.rendition);
+            let target_index = targets.get_target(id, host).select_index(numbers);
+            let renditions = renditions.into_iter().skip(target_index);
             let bitrates_bps = Vec::from_iter(renditions.map(|(stream, bitrate_bps)| {
                 (stream.rendition, compute_required_bps(track.kind, bitrate_bps))
             }));
@@ -66,6 +77,10 @@ impl DownlinkLimits {
                 self.0.insert((id, host), None);
             }
         }
+        admitted.sort_by_key(|(id, track, ..)| {
+            let rank = Rank::new(track.kind, &track.subscriptions[&host]);
+            Reverse((rank, targets.get_target(*id, host).slot_area))
+        });
         for (id, track, bitrates_bps, lowest_bps) in admitted {
             let max_bps = lowest_bps + remaining_bps.saturating_sub(get_reserve_bps(track));
             let (rendition, required_bps) =
@@ -77,7 +92,11 @@ impl DownlinkLimits {
 }
 
 /// Lists the active tracks to which `host` subscribes. Within a rank, running ones come first.
-fn list_tracks_by_rank<'a>(input: &PlanInput<'a>, host: HostId) -> Vec<(TrackId, &'a Track)> {
+fn list_tracks_by_rank<'a>(
+    input: &PlanInput<'a>,
+    targets: &Targets,
+    host: HostId,
+) -> Vec<(TrackId, &'a Track)> {
     let mut tracks: Vec<_> = (input.manifest.tracks.iter().map(|(id, track)| (*id, track)))
         .filter(|(_, track)| track.subscriptions.contains_key(&host))
         .filter(|(_, track)| input.measurements.contains_key(&track.publisher))
@@ -87,7 +106,13 @@ fn list_tracks_by_rank<'a>(input: &PlanInput<'a>, host: HostId) -> Vec<(TrackId,
         let renditions = StreamId::primary(id)..=StreamId { track: id, rendition: u8::MAX };
         let is_running = (input.plan.streams.range(renditions))
             .any(|(_, routes)| routes.current.find_planned_index(host).is_some());
-        (Reverse(Rank::new(track.kind, subscription)), !is_running, subscription.since_version)
+        let area = Reverse(targets.get_target(id, host).slot_area);
+        (
+            Reverse(Rank::new(track.kind, subscription)),
+            !is_running,
+            area,
+            subscription.since_version,
+        )
     });
     tracks
 }

@@ -1,6 +1,6 @@
 //! The plan under construction. All edits go through this module, which keeps the ledger current.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use trackmesh_protocol::ids::{StreamId, TrackId};
@@ -11,6 +11,7 @@ use super::downlink::DownlinkLimits;
 use super::ledger::{Ledger, StreamUsage};
 use super::network::{HostIndex, Network};
 use super::release::Release;
+use super::target::Targets;
 use super::tree::{Node, Tree};
 use crate::PlanInput;
 
@@ -40,6 +41,8 @@ pub struct Stream<'a> {
     pub bitrate_bps: u64,
     /// The current route as hosts forward it: children of a down host are below their backups.
     pub committed_nodes: Vec<Node>,
+    /// The monitors of the current route, while neither `committed_nodes` nor `tree` has them.
+    pub detached_monitors: Vec<Node>,
     /// Whether a previous route remains unretired after this run.
     pub is_in_transition: bool,
     pub tree: Tree,
@@ -50,7 +53,13 @@ impl Stream<'_> {
     /// Returns whether the publisher may be deferring the current route until the keyframe of an
     /// upgrade. Another route of the track would end that wait and freeze the upgraded subscribers.
     pub fn may_await_keyframe(&self) -> bool {
-        self.id.rendition > 0 && self.is_in_transition
+        self.id.rendition > 0 && self.is_in_transition && self.may_have_own_encoder()
+    }
+
+    /// Returns whether the track declares renditions. Their encoders may ignore keyframe requests,
+    /// whereas the media stage, which makes the default ones, answers with its next picture.
+    pub fn may_have_own_encoder(&self) -> bool {
+        self.track.is_some_and(|track| !track.renditions.is_empty())
     }
 
     pub fn count_subscriptions(&self) -> usize {
@@ -72,8 +81,13 @@ pub struct Draft<'a> {
     /// Sorted by track. Within a track, the usable renditions come first, in order.
     pub streams: Vec<Stream<'a>>,
     pub ledger: Ledger,
+    pub targets: Targets,
     pub downlink_limits: DownlinkLimits,
-    /// Whether full-quality demand exceeds what the uplinks can be expected to carry.
+    /// The subscriptions whose upgrade waits for a retirement, each with its preparation count.
+    pub pending_upgrades: BTreeMap<(TrackId, HostIndex), u8>,
+    /// By how much every budget is lowered during the upgrades.
+    pub margin_bps: i64,
+    /// Whether the demand at the targets exceeds what the uplinks can be expected to carry.
     pub is_overloaded: bool,
     /// Whether the session is overloaded, or will be once its other hosts have joined.
     pub is_reserve_scarce: bool,
@@ -89,6 +103,8 @@ pub struct Draft<'a> {
     pub failed_lookaheads: BTreeSet<StreamIndex>,
     /// Relay nodes join a tree with fewer subscribers only to provide a link.
     pub min_relayed_subscriber_count: usize,
+    /// Whether the session lacks capacity without the pool. Otherwise the pool only provides links.
+    pub needs_pool: bool,
     /// The host, target load and mode of each failed `release_capacity`; none is tried twice.
     pub failed_releases: BTreeSet<(HostIndex, i64, Release, bool)>,
     /// Set during a search whose result is reverted: placements then check only the settled loads.
@@ -107,7 +123,7 @@ pub struct Draft<'a> {
 
 impl<'a> Draft<'a> {
     pub fn new(input: &PlanInput<'a>) -> Self {
-        let network = Network::new(input);
+        let (network, targets) = (Network::new(input), Targets::new(input));
         let ranks = input.manifest.tracks.values().flat_map(|track| {
             track.subscriptions.values().map(|subscription| Rank::new(track.kind, subscription))
         });
@@ -115,7 +131,10 @@ impl<'a> Draft<'a> {
             input: *input,
             ledger: Ledger::new(network.hosts.len()),
             network,
-            downlink_limits: DownlinkLimits::new(input),
+            downlink_limits: DownlinkLimits::new(input, &targets),
+            targets,
+            pending_upgrades: BTreeMap::new(),
+            margin_bps: 0,
             is_overloaded: false,
             is_reserve_scarce: false,
             is_lightly_loaded: false,
@@ -124,6 +143,7 @@ impl<'a> Draft<'a> {
             remaining_lookaheads: 0,
             failed_lookaheads: BTreeSet::new(),
             min_relayed_subscriber_count: 0,
+            needs_pool: false,
             streams: Vec::with_capacity(input.manifest.tracks.len()),
             failed_releases: BTreeSet::new(),
             ignores_transitions: false,

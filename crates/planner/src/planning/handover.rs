@@ -6,38 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_protocol::manifest::TrackKind;
-use trackmesh_protocol::route::estimate_wire_bitrate_bps;
-
 use super::draft::Stream;
-use super::network::{HostIndex, Network, clamp_bitrate};
+use super::network::{HostIndex, Network};
 use super::tree::Node;
-use crate::PlanInput;
 
 /// The publisher's children whose copies are handed over, each with whether only staged nodes
 /// rely on that.
 pub type Handovers = BTreeMap<HostIndex, bool>;
-
-/// Returns, by host, whether its budget has no room for a reserve beside its own tracks.
-pub fn find_weak_publishers(input: &PlanInput, network: &Network) -> Vec<bool> {
-    let mut loads_bps = vec![(0, 0); network.hosts.len()];
-    for (id, track) in
-        input.manifest.tracks.iter().filter(|(_, track)| !track.subscriptions.is_empty())
-    {
-        let Some(publisher) = network.find_host(track.publisher) else { continue };
-        let lowest_bps =
-            input.list_renditions(*id).last().map_or(0, |(_, bitrate_bps)| *bitrate_bps);
-        let copy_bps = clamp_bitrate(estimate_wire_bitrate_bps(track.kind, lowest_bps));
-        let (load_bps, reserve_bps) = &mut loads_bps[publisher];
-        *load_bps += copy_bps;
-        match track.kind {
-            TrackKind::Audio => *load_bps += copy_bps,
-            TrackKind::Video => *reserve_bps = copy_bps.max(*reserve_bps),
-        }
-    }
-    let hosts = network.hosts.iter().zip(loads_bps);
-    hosts.map(|(host, (load_bps, reserve_bps))| load_bps + reserve_bps > host.budget_bps).collect()
-}
 
 pub fn list_handovers(nodes: &[Node]) -> Handovers {
     let mut handovers = Handovers::new();

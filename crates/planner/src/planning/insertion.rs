@@ -14,9 +14,10 @@ impl Draft<'_> {
     pub fn insert_leaf(&mut self, stream: StreamIndex, node: Node, guarantee: Guarantee) -> bool {
         let constraints = Constraints { guarantee, ..Constraints::PROTECTED };
         self.can_insert(stream, &node)
-            && self.retry_with_relays(stream, node, constraints, &|draft| {
-                draft.attach_leaf(stream, node, constraints)
-            })
+            && (self.insert_below_hub(stream, node, constraints)
+                || self.retry_with_relays(stream, node, constraints, &|draft| {
+                    draft.attach_leaf(stream, node, constraints)
+                }))
     }
 
     /// Adds the detached `node` with protection, by moving edges of other streams away from a
@@ -110,23 +111,6 @@ impl Draft<'_> {
             }
             is_attached
         })
-    }
-
-    /// Returns the relay nodes outside the tree that could supply `node`, nearest first.
-    pub fn list_unused_relays(&self, stream: StreamIndex, node: &Node) -> Vec<Node> {
-        let state = &self.streams[stream];
-        if state.count_subscriptions() < self.min_relayed_subscriber_count
-            && self.network.get_link(node.host, state.tree.nodes()[0].host).is_usable
-        {
-            return Vec::new();
-        }
-        let get_link = |relay: &Node| self.network.get_link(node.host, relay.host);
-        let mut relays: Vec<_> = (self.network.relays.iter())
-            .map(|relay| Node::new_detached(*relay, false, node.is_staged))
-            .filter(|relay| get_link(relay).is_usable && self.can_insert(stream, relay))
-            .collect();
-        relays.sort_by(|left, right| get_link(left).cost_ms.total_cmp(&get_link(right).cost_ms));
-        relays
     }
 
     /// Adds `relay` as a leaf or, if no parent has capacity, between a leaf and its parent.

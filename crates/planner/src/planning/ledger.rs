@@ -123,6 +123,7 @@ pub struct StreamUsage {
     pub copy_bps: i64,
     /// The size of one copy of the largest frame.
     pub burst_kilobits: i64,
+    pub publisher: Option<HostIndex>,
     /// Present if the publisher is weak.
     pub handovers: Option<Handovers>,
 }
@@ -137,6 +138,7 @@ impl StreamUsage {
             indices: vec![0; host_count],
             senders: vec![SenderUsage::default()],
             copy_bps,
+            publisher: None,
             handovers: None,
             burst_kilobits: (copy_bps * burst_ms / 1000).min(MAX_FRAME_BYTES as i64 * 8) / 1000,
         }
@@ -155,6 +157,14 @@ impl StreamUsage {
     /// Returns what `added_count` more children of `host` add to `Ledger::squared_bursts`.
     pub fn compute_squared_burst_change(&self, host: HostIndex, added_count: i64) -> i64 {
         added_count * (2 * self.count_children(host) + added_count) * self.burst_kilobits.pow(2)
+    }
+
+    /// Returns what `added_count` more children of `host` add to `Ledger::further_copies_bps`.
+    pub fn compute_further_copy_change(&self, host: HostIndex, added_count: i64) -> i64 {
+        let first_count = i64::from(self.publisher == Some(host));
+        let count_further = |child_count: i64| (child_count - first_count).max(0);
+        let child_count = self.count_children(host);
+        (count_further(child_count + added_count) - count_further(child_count)) * self.copy_bps
     }
 
     /// Returns whether removing a child of `host` lowers its load before any route retires.
@@ -188,6 +198,8 @@ pub struct Ledger {
     held_copies: Vec<(Node, i64)>,
     /// By host: the sum over streams of the squared kilobits of all copies of the largest frame.
     pub squared_bursts: Vec<i64>,
+    /// By host: its settled load without the first copy of each of its own streams.
+    pub further_copies_bps: Vec<i64>,
 }
 
 impl Ledger {
@@ -197,6 +209,7 @@ impl Ledger {
             settled: LoadTable::new(host_count),
             held_copies: Vec::new(),
             squared_bursts: vec![0; host_count],
+            further_copies_bps: vec![0; host_count],
         }
     }
 
@@ -280,6 +293,7 @@ impl Ledger {
         let Some(parent) = node.parent else { return };
         let draft_bps = copy_count * usage.copy_bps;
         self.squared_bursts[parent] += usage.compute_squared_burst_change(parent, copy_count);
+        self.further_copies_bps[parent] += usage.compute_further_copy_change(parent, copy_count);
         usage.get_sender_mut(parent).child_count += copy_count;
         self.settled.add_copy(node, draft_bps);
         if !node.is_staged {

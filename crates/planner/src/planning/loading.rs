@@ -1,17 +1,18 @@
 //! Converts the committed plan into a draft.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use trackmesh_protocol::ids::StreamId;
+use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::{Route, estimate_wire_bitrate_bps};
 
 use super::draft::{Draft, Stream};
-use super::handover::{Handovers, find_weak_publishers};
+use super::handover::Handovers;
 use super::ledger::StreamUsage;
 use super::network::{Network, clamp_bitrate};
 use super::tree::{Node, Tree};
 use crate::PlanInput;
+use crate::weak_publishers::list_weak_publishers;
 
 impl<'a> Draft<'a> {
     pub fn load_plan(input: &PlanInput<'a>) -> Self {
@@ -21,12 +22,14 @@ impl<'a> Draft<'a> {
         ids.sort_by_cached_key(|id| (id.track, !bitrates_bps.contains_key(id), id.rendition));
         ids.dedup();
         let mut draft = Self::new(input);
-        let weak_publishers = find_weak_publishers(input, &draft.network);
+        let weak_publishers = list_weak_publishers(input);
         for id in ids {
             let stream = draft.create_stream(id, bitrates_bps.get(&id).copied());
             draft.add_stream(stream, &weak_publishers);
         }
         draft.assess_demand();
+        draft.assess_surpluses();
+        draft.assess_own_renditions();
         draft
     }
 
@@ -57,18 +60,23 @@ impl<'a> Draft<'a> {
             kind,
             bitrate_bps,
             committed_nodes,
+            detached_monitors: Vec::new(),
             is_in_transition,
             tree: Tree::new(network.hosts.len()),
             usage: StreamUsage::new(network.hosts.len(), kind, copy_bps),
         }
     }
 
-    fn add_stream(&mut self, mut stream: Stream<'a>, weak_publishers: &[bool]) {
+    fn add_stream(&mut self, mut stream: Stream<'a>, weak_publishers: &BTreeSet<HostId>) {
         let publisher = stream.track.and_then(|track| self.network.find_host(track.publisher));
         let mut nodes =
             Vec::from_iter(publisher.map(|host| Node::new_detached(host, false, false)));
+        stream.usage.publisher = publisher;
         stream.usage.handovers = publisher
-            .filter(|host| stream.kind == TrackKind::Video && weak_publishers[*host])
+            .filter(|host| {
+                stream.kind == TrackKind::Video
+                    && weak_publishers.contains(&self.network.hosts[*host].id)
+            })
             .map(|_| Handovers::new());
         if let Some(routes) = stream.routes {
             let previous = routes.previous.iter();

@@ -84,12 +84,17 @@ impl Draft<'_> {
         if !is_adopted || !self.has_transition() {
             return false;
         }
-        for (host, peak_bps) in peak_loads_bps.into_iter().enumerate() {
+        self.withhold_capacity(&peak_loads_bps);
+        self.has_prepared_edit = true;
+        true
+    }
+
+    /// Lowers the budgets for the rest of the run, by what each host lacks to `peak_loads_bps`.
+    pub fn withhold_capacity(&mut self, peak_loads_bps: &[i64]) {
+        for (host, peak_bps) in peak_loads_bps.iter().enumerate() {
             self.network.hosts[host].budget_bps -=
                 (peak_bps - self.ledger.settled.get_peak_load_bps(host)).max(0);
         }
-        self.has_prepared_edit = true;
-        true
     }
 
     /// Makes room at the publisher by rebuilding the other trees in which it is a supplier. It becomes
@@ -157,10 +162,12 @@ impl Draft<'_> {
 
     fn insert_without_rationing(&mut self, stream: StreamIndex, node: Node) -> bool {
         let min_count = std::mem::take(&mut self.min_relayed_subscriber_count);
+        let needs_pool = std::mem::replace(&mut self.needs_pool, true);
+        let has_idle_pool = !needs_pool && self.network.hosts.iter().any(|host| host.is_pooled);
         self.failed_releases.clear();
-        let is_inserted =
-            min_count > 0 && self.insert_by_moving_edges(stream, node, Release::STAGED);
-        self.min_relayed_subscriber_count = min_count;
+        let is_inserted = (min_count > 0 || has_idle_pool)
+            && self.insert_by_moving_edges(stream, node, Release::STAGED);
+        (self.min_relayed_subscriber_count, self.needs_pool) = (min_count, needs_pool);
         is_inserted
     }
 

@@ -8,22 +8,29 @@ mod demand;
 mod dormant;
 mod downlink;
 mod draft;
+mod fairness;
 mod handover;
+mod hubs;
 mod insertion;
 mod ledger;
 mod loading;
 mod lookahead;
+mod monitors;
 mod network;
 mod optimization;
 mod placement;
 mod preemption;
 mod relay_path;
+mod relay_selection;
 mod release;
 mod repair;
 mod reparenting;
 mod reservation;
 mod resumption;
+mod retransmission;
 mod retry;
+mod switching;
+mod target;
 mod tree;
 
 use std::collections::BTreeSet;
@@ -34,14 +41,17 @@ use trackmesh_protocol::plan::PlanDelta;
 
 use crate::PlanInput;
 use draft::Draft;
+use monitors::Monitors;
 
 /// Returns the next change to the plan, or `None` if nothing changes.
 pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
+    let monitors = &Monitors::new(input);
+    let input = &monitors.get_broadcast_input();
     let draft = Draft::load_plan(input);
     let may_fit = draft.may_fit;
-    let first = draft.run_phases(&BTreeSet::new());
+    let first = draft.run_phases(&BTreeSet::new(), monitors);
     if may_fit && !input.is_canceled() {
-        retry::select_best_attempt(input, first).delta
+        retry::select_best_attempt(input, monitors, first).delta
     } else {
         first.delta
     }
@@ -56,7 +66,8 @@ struct Attempt {
 
 impl Draft<'_> {
     /// Places the subscribers of `preferred_tracks` before the orphans of other tracks.
-    fn run_phases(mut self, preferred_tracks: &BTreeSet<TrackId>) -> Attempt {
+    fn run_phases(mut self, preferred_tracks: &BTreeSet<TrackId>, monitors: &Monitors) -> Attempt {
+        self.detach_monitors();
         self.repair_trees(preferred_tracks);
         self.relieve_overloaded_hosts();
         // Staged audio may wait for the reserve that it took from video.
@@ -68,6 +79,7 @@ impl Draft<'_> {
         let has_waiting_reservation = self.activate_staged_nodes();
         unprotectable_count += self.restore_protection(&postponed);
         self.relocate_staged_nodes();
+        self.reduce_oversized_renditions();
         let mut unserved = self.admit_subscriptions();
         if self.input.is_canceled() {
             return Attempt { delta: None, unprotectable_count };
@@ -75,10 +87,12 @@ impl Draft<'_> {
         self.resume_shed_subscriptions(&mut unserved);
         // A moved edge could make a staged subscription wait for another retirement.
         if !has_waiting_reservation && !self.has_prepared_edit {
+            self.release_pool_relays();
             self.optimize_trees();
         }
         self.ledger.release_held_capacity();
         self.activate_staged_nodes();
+        self.attach_monitors(monitors, &unserved);
         Attempt { delta: self.build_delta(unserved), unprotectable_count }
     }
 }

@@ -1,7 +1,7 @@
 //! The hosts that are up and their links, as dense tables.
 
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::manifest::{Host, HostRole};
 use trackmesh_protocol::measurement::{HostMeasurement, LinkMeasurement};
 use trackmesh_protocol::route::estimate_signaling_bps;
 
@@ -30,6 +30,12 @@ pub fn clamp_bitrate(bitrate_bps: u64) -> i64 {
 pub struct HostCapacity {
     pub id: HostId,
     pub is_relay: bool,
+    /// Whether the host is a relay node that the pool has lent to the session.
+    pub is_pooled: bool,
+    /// Whether the host may receive a stream only to forward it.
+    pub forwards_any_track: bool,
+    /// Whether the host is a hub without which the demand cannot fit, so its children need no backup.
+    pub is_indispensable: bool,
     /// Whether the host supplies only the streams that it publishes.
     pub is_leaf_only: bool,
     /// Whether the uplink estimate is below the limit.
@@ -40,6 +46,10 @@ pub struct HostCapacity {
     pub ceiling_bps: i64,
     /// The host declines a video lease above this bitrate, unless the parent has failed.
     pub lease_limit_bps: i64,
+    /// What the budget leaves beside the renditions that the host may be asked for.
+    pub spare_bps: i64,
+    /// The budget less the copies that the host's own subscriptions take from any uplink.
+    pub surplus_bps: i64,
     /// Whether most links of the host are unusable, and the others lead neither to most hosts nor, for
     /// a performer, to a relay node. The host is then about to recover or to be declared down, so its
     /// edges do not move.
@@ -47,18 +57,28 @@ pub struct HostCapacity {
 }
 
 impl HostCapacity {
-    fn new(id: HostId, role: HostRole, measurement: &HostMeasurement) -> Self {
+    fn new(id: HostId, host: &Host, measurement: &HostMeasurement) -> Self {
         let uplink_bps = get_uplink_bps(measurement);
         let ceiling_bps = clamp_bitrate(uplink_bps) * CEILING_PERMILLE / 1000;
+        let is_relay = host.role == HostRole::Relay;
+        let budget_bps = clamp_bitrate(compute_budget_bps(measurement));
         Self {
             id,
-            is_relay: role == HostRole::Relay,
-            is_leaf_only: role != HostRole::Relay && measurement.is_tunneled,
+            is_relay,
+            is_pooled: host.is_pool_relay(),
+            forwards_any_track: is_relay
+                || host.role == HostRole::Performer
+                    && !measurement.is_tunneled
+                    && measurement.downlink_estimate_bps.is_none(),
+            is_indispensable: false,
+            is_leaf_only: host.role == HostRole::Monitor || (!is_relay && measurement.is_tunneled),
             is_congested: is_congested(measurement),
-            budget_bps: clamp_bitrate(compute_budget_bps(measurement)),
+            budget_bps,
             ceiling_bps,
             lease_limit_bps: ceiling_bps
                 .min(clamp_bitrate(uplink_bps - estimate_signaling_bps(uplink_bps))),
+            spare_bps: i64::MAX,
+            surplus_bps: budget_bps,
             is_isolated: false,
         }
     }
@@ -107,6 +127,8 @@ pub struct Network {
     /// Sorted by ID.
     pub hosts: Vec<HostCapacity>,
     pub relays: Vec<HostIndex>,
+    /// The performers that carry the demand which the other uplinks cannot.
+    pub hubs: Vec<HostIndex>,
     links: Vec<Link>,
 }
 
@@ -117,10 +139,11 @@ impl Network {
             .collect();
         let count = members.len();
         let hosts: Vec<_> = (members.iter())
-            .map(|(id, host, measurement)| HostCapacity::new(*id, host.role, measurement))
+            .map(|(id, host, measurement)| HostCapacity::new(*id, host, measurement))
             .collect();
         let relays = (0..count).filter(|host| hosts[*host].is_relay).collect();
-        let mut network = Self { hosts, relays, links: Vec::with_capacity(count * count) };
+        let mut network =
+            Self { hosts, relays, hubs: Vec::new(), links: Vec::with_capacity(count * count) };
 
         let mut reports = vec![None; count * count];
         for (host, (_, _, measurement)) in members.iter().enumerate() {

@@ -101,8 +101,12 @@ impl Draft<'_> {
         let mut pending: Vec<_> = old_nodes.chain(new_nodes.iter().copied()).collect();
         self.set_nodes(stream, &[root]);
         self.sort_nodes(stream, &mut pending, order);
+        pending.sort_by_key(|node| !self.network.hubs.contains(&node.host));
         for relay in pending.extract_if(.., |node| !node.is_subscriber) {
-            self.attach_leaf(stream, relay, Constraints::PROTECTED);
+            // A hub joins again with the first subscriber.
+            if !self.network.hubs.contains(&relay.host) {
+                self.attach_leaf(stream, relay, Constraints::PROTECTED);
+            }
         }
         // A node may fit only below one that is later in the order.
         while !pending.is_empty() {

@@ -1,5 +1,7 @@
 //! Selects the parent and backup of one node. All costs are in milliseconds.
 
+use trackmesh_protocol::manifest::TrackKind;
+
 use super::cost::{MOVE_COST_MS, compute_price_ms, to_megabits};
 use super::draft::{Draft, Stream, StreamIndex};
 use super::network::HostIndex;
@@ -18,7 +20,8 @@ const UNPROTECTED_ANCESTOR_COST_MS: f32 = 200.0;
 /// What a placement must provide, from strictest to weakest.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Guarantee {
-    /// The node has a backup, unless its parent is the publisher or a relay node on every path.
+    /// The node has a backup, unless its parent is the publisher, indispensable, or a relay node on
+    /// every path.
     Protected,
     /// The node may have no backup.
     Unprotected,
@@ -39,6 +42,8 @@ pub struct Constraints {
     pub excluded_backup: Option<HostIndex>,
     /// Whether a staged node must enter the route.
     pub ends_staging: bool,
+    /// Whether the parent must be one of `Network::hubs`, and the backup too if the tree has another.
+    pub needs_hub: bool,
 }
 
 impl Constraints {
@@ -49,6 +54,7 @@ impl Constraints {
         excluded_parent: None,
         excluded_backup: None,
         ends_staging: false,
+        needs_hub: false,
     };
 
     pub fn excluding(host: impl Into<Option<HostIndex>>) -> Self {
@@ -111,11 +117,16 @@ impl Draft<'_> {
     ) -> Option<Node> {
         let attach_to = |parent: HostIndex| {
             let node = Node { parent: Some(parent), backup: None, ..node };
-            if stream.tree.get_index(parent) == 0 {
+            // Reserves for some of that hub's video would displace the first copies of other tracks.
+            let is_indispensable = self.network.hosts[parent].is_indispensable;
+            if stream.tree.get_index(parent) == 0
+                || is_indispensable && stream.kind == TrackKind::Video
+            {
                 return Some(node);
             }
             let backup = self.select_backup(stream, &node, candidate_count, constraints);
             (backup.is_some()
+                || is_indispensable
                 || constraints.guarantee != Guarantee::Protected
                 || self.is_only_path(stream, parent, node.host))
             .then_some(Node { backup, ..node })
@@ -184,6 +195,7 @@ impl Draft<'_> {
     ) -> Vec<(f32, HostIndex)> {
         let committed_parent = stream.find_committed_node(node.host).and_then(|old| old.parent);
         let latencies_ms = self.compute_latencies_ms(stream);
+        let recovery_paths = self.list_recovery_paths(stream);
         // In overload, a new node below an unprotected one would stay unprotected, and compete with
         // it for the spare capacity after a failure. A node without a direct link may have no other path.
         let needs_protected_parent = self.is_overloaded
@@ -196,6 +208,7 @@ impl Draft<'_> {
             let link = self.network.get_link(node.host, host);
             if constraints.required_parent.is_some_and(|required| required != host)
                 || constraints.excluded_parent == Some(host)
+                || (constraints.needs_hub && !self.network.hubs.contains(&host))
                 || !self.can_supply(stream, candidate, node)
                 || (needs_protected_parent && path.unprotected_count > 0)
                 || path.worst_delay_ms + link.delay_ms > DELAY_BUDGET_MS
@@ -209,6 +222,9 @@ impl Draft<'_> {
             let cost_ms = latencies_ms[index]
                 + link.cost_ms
                 + wait_ms
+                + self
+                    .extend_recovery_path(stream, recovery_paths[index], [host, node.host], 1)
+                    .compute_cost_ms()
                 + (wait_ms - old_wait_ms) * stream.usage.count_children(host) as f32
                 + self.compute_load_cost_ms(stream, host, 1) * GREEDY_LOAD_WEIGHT
                 + f32::from(path.unprotected_count) * UNPROTECTED_ANCESTOR_COST_MS
@@ -264,6 +280,9 @@ impl Draft<'_> {
     ) -> Option<HostIndex> {
         let (parent, ledger, Stream { tree, usage, .. }) = (node.parent?, &self.ledger, stream);
         let committed_backup = stream.find_committed_node(node.host).and_then(|old| old.backup);
+        let hubs = &self.network.hubs;
+        let needs_hub = constraints.needs_hub
+            && hubs.iter().any(|hub| *hub != parent && tree.find_index(*hub).is_some());
         find_cheapest(tree.nodes()[..candidate_count].iter().filter_map(|candidate| {
             let host = candidate.host;
             let budget_bps = self.network.hosts[host].budget_bps;
@@ -273,6 +292,7 @@ impl Draft<'_> {
             let load_bps = ledger.settled.get_failure_load_bps(host, parent)
                 + if is_handover { 0 } else { usage.copy_bps };
             let is_feasible = host != parent
+                && (!needs_hub || hubs.contains(&host))
                 && constraints.required_backup.is_none_or(|required| required == host)
                 && load_bps <= budget_bps
                 && constraints.excluded_backup != Some(host)

@@ -164,7 +164,7 @@ impl Draft<'_> {
         })
     }
 
-    /// Returns children by increasing rank; within a rank, leaves and well-served hosts first.
+    /// Returns children by increasing quality rank; within one, leaves and well-served hosts first.
     fn list_victims(&self, preemption: Preemption) -> Vec<(StreamIndex, HostIndex)> {
         let mut victims = self.list_children(preemption.parent);
         victims.retain(|(stream, child)| {
@@ -177,7 +177,7 @@ impl Draft<'_> {
             let track_count =
                 self.streams.iter().filter_map(|other| other.tree.find_index(child)).count();
             let child_count = self.streams[stream].usage.count_children(child);
-            (self.find_rank(stream, child), child_count, Reverse(track_count))
+            (self.find_quality_rank(stream, child), child_count, Reverse(track_count))
         });
         victims
     }
@@ -224,7 +224,7 @@ impl Draft<'_> {
         removed_hosts
     }
 
-    fn find_lower_renditions(&self, stream: StreamIndex) -> Range<StreamIndex> {
+    pub fn find_lower_renditions(&self, stream: StreamIndex) -> Range<StreamIndex> {
         stream + 1..self.find_renditions(self.streams[stream].id.track).end
     }
 }

@@ -43,7 +43,7 @@ impl Draft<'_> {
             let Stream { kind, tree, .. } = &self.streams[*other];
             *other != stream
                 && *kind == self.streams[stream].kind
-                && self.network.relays.iter().any(|relay| tree.find_index(*relay).is_some())
+                && tree.nodes().iter().skip(1).any(|node| !node.is_subscriber)
         });
         Vec::from_iter(others.take(MAX_RELEASE_ATTEMPTS)).into_iter().any(|other| {
             let nodes = self.streams[other].tree.nodes();
@@ -65,9 +65,13 @@ impl Draft<'_> {
         let tree = &self.streams[stream].tree;
         let is_linked = |other: &HostIndex| self.network.get_link(host, *other).is_usable;
         let publisher = tree.nodes()[0].host;
-        let mut suppliers = Vec::from_iter(self.network.relays.iter().copied().filter(is_linked));
-        if suppliers.is_empty() || is_linked(&publisher) {
+        if is_linked(&publisher) {
             return Vec::new();
+        }
+        let mut suppliers = Vec::from_iter(self.network.relays.iter().copied().filter(is_linked));
+        suppliers.extend(self.list_relaying_performers(stream, host));
+        if suppliers.is_empty() {
+            return suppliers;
         }
         suppliers.push(publisher);
         let others = tree.select_hosts(|node| node.host != host && !suppliers.contains(&node.host));

@@ -102,7 +102,8 @@ impl Draft<'_> {
             || state.tree.nodes().iter().any(|other| {
                 ![Some(child), node.parent].contains(&Some(other.host))
                     && self.has_parent_capacity(state, other.host, &node, Guarantee::Protected)
-            });
+            })
+            || !self.list_relaying_performers(stream, child).is_empty();
         has_alternative && self.move_node(stream, child, constraints, release)
     }
 
@@ -186,7 +187,14 @@ mod tests {
             });
             operations.extend((0..100).filter(|index| *index != publisher).map(|index| {
                 let (host, track) = (index.to_string(), track.clone());
-                Operation::Subscribe { host, track, priority: 0, standby: false }
+                Operation::Subscribe {
+                    host,
+                    track,
+                    priority: 0,
+                    standby: false,
+                    quality: Default::default(),
+                    bus: Default::default(),
+                }
             }));
         }
         Manifest::default().apply_operations(&operations).unwrap()

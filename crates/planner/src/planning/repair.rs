@@ -19,11 +19,7 @@ impl Draft<'_> {
     pub fn repair_trees(&mut self, preferred_tracks: &BTreeSet<TrackId>) {
         // All removals come first, so that every orphan can use the capacity that they release.
         for stream in 0..self.streams.len() {
-            let state = &self.streams[stream];
-            let former_subscribers = state.tree.select_hosts(|node| {
-                !node.is_subscriber && !self.network.hosts[node.host].is_relay
-            });
-            self.remove_hosts(stream, &former_subscribers);
+            self.remove_hosts(stream, &self.list_ineligible_performers(stream));
             while let Some(node) = self.find_edge_correction(stream) {
                 self.replace_node(stream, node);
             }
@@ -49,6 +45,7 @@ impl Draft<'_> {
         preferred.into_iter().for_each(|stream| self.reconnect_tree(stream));
         self.admit_tracks(preferred_tracks);
         others.into_iter().for_each(|stream| self.reconnect_tree(stream));
+        (0..self.streams.len()).for_each(|stream| self.switch_interrupted_subscribers(stream));
     }
 
     fn reconnect_tree(&mut self, stream: StreamIndex) {
@@ -203,7 +200,7 @@ impl Draft<'_> {
         }
         // Detaching a child also clears the backups on it, which may have blocked its move. Each
         // stream keeps one copy as long as possible, from which admission can serve the others.
-        children.sort_by_key(|(stream, child)| self.find_rank(*stream, *child));
+        children.sort_by_key(|(stream, child)| self.find_quality_rank(*stream, *child));
         for kept_count in [1, 0] {
             for &(stream, child) in &children {
                 if is_excess(self, stream, child)
@@ -324,6 +321,9 @@ impl Draft<'_> {
 
     fn list_hosts_without_backup(&self, stream: StreamIndex) -> Vec<HostIndex> {
         let tree = &self.streams[stream].tree;
-        tree.select_hosts(|node| node.backup.is_none() && node.parent != Some(tree.nodes()[0].host))
+        let needs_none = |parent: HostIndex| {
+            parent == tree.nodes()[0].host || self.network.hosts[parent].is_indispensable
+        };
+        tree.select_hosts(|node| node.backup.is_none() && !node.parent.is_some_and(needs_none))
     }
 }

@@ -135,7 +135,8 @@ impl Draft<'_> {
             ..Constraints::PROTECTED
         };
         let node = Node::new_detached(host, is_subscriber, true);
-        constraints.required_parent.is_some_and(|parent| state.tree.find_index(parent).is_some())
+        (is_subscriber || self.may_relay(state, host))
+            && constraints.required_parent.is_some_and(|it| state.tree.find_index(it).is_some())
             && self.attach_leaf(stream, node, constraints)
     }
 

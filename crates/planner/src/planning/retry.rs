@@ -12,6 +12,7 @@ use trackmesh_protocol::plan::{Degradation, Plan};
 
 use super::Attempt;
 use super::draft::{Draft, Rank};
+use super::monitors::Monitors;
 use crate::{PlanInput, find_degradation};
 
 const MAX_RETRY_COUNT: usize = 2;
@@ -19,7 +20,7 @@ const MAX_RETRY_COUNT: usize = 2;
 type Subscriptions = BTreeSet<(TrackId, HostId)>;
 
 /// Returns `first`, unless an attempt that places its failed tracks first serves more.
-pub fn select_best_attempt(input: &PlanInput, first: Attempt) -> Attempt {
+pub fn select_best_attempt(input: &PlanInput, monitors: &Monitors, first: Attempt) -> Attempt {
     let mut failed_tracks = first.collect_failed_tracks(input.plan);
     let (mut best, mut preferred_tracks) = (first, BTreeSet::new());
     for _ in 0..MAX_RETRY_COUNT {
@@ -31,7 +32,7 @@ pub fn select_best_attempt(input: &PlanInput, first: Attempt) -> Attempt {
         let publishers = BTreeSet::from_iter(failed_tracks.iter().map(|id| tracks[id].publisher));
         let published = tracks.iter().filter(|(_, track)| publishers.contains(&track.publisher));
         preferred_tracks.extend(published.map(|(id, _)| *id));
-        let attempt = Draft::load_plan(input).run_phases(&preferred_tracks);
+        let attempt = Draft::load_plan(input).run_phases(&preferred_tracks, monitors);
         failed_tracks = attempt.collect_failed_tracks(input.plan);
         if attempt.is_better_than(&best, input) {
             best = attempt;

@@ -42,6 +42,8 @@ pub struct Path {
     pub worst_delay_ms: f32,
     /// The number of ancestors whose failure no backup repairs.
     pub unprotected_count: u8,
+    /// Whether such an ancestor is indispensable. It does not count in `unprotected_count`.
+    pub needs_indispensable_host: bool,
     /// Whether broken links keep the stream from both the parent and the backup of the node.
     pub is_interrupted: bool,
 }
@@ -89,6 +91,10 @@ impl Tree {
         self.nodes.iter().skip(1).filter(|node| predicate(node)).map(|node| node.host).collect()
     }
 
+    pub fn list_unprotected_hosts(&self) -> Vec<HostIndex> {
+        self.select_hosts(|node| self.get_path(node.host).unprotected_count > 0)
+    }
+
     pub fn count_unprotected_nodes(&self) -> usize {
         self.paths.iter().filter(|path| path.unprotected_count > 0).count()
     }
@@ -110,6 +116,11 @@ impl Tree {
         nodes[common_count..].iter().for_each(|node| self.push_node(network, *node));
     }
 
+    pub fn update_paths(&mut self, network: &Network) {
+        self.paths.clear();
+        std::mem::take(&mut self.nodes).into_iter().for_each(|node| self.push_node(network, node));
+    }
+
     fn compute_path(&self, network: &Network, node: &Node) -> Path {
         let Some(parent) = node.parent else {
             let delay_ms = if self.nodes.is_empty() { 0.0 } else { f32::INFINITY };
@@ -117,6 +128,7 @@ impl Tree {
                 delay_ms,
                 worst_delay_ms: delay_ms,
                 unprotected_count: 0,
+                needs_indispensable_host: false,
                 is_interrupted: false,
             };
         };
@@ -131,7 +143,9 @@ impl Tree {
             .and_then(|backup| self.compute_repaired_delay_ms(network, node.host, backup, parent));
         match repaired_delay_ms {
             Some(delay_ms) => path.worst_delay_ms = path.worst_delay_ms.max(delay_ms),
-            None => path.unprotected_count += u8::from(parent_index != 0),
+            None if parent_index == 0 => {}
+            None if network.hosts[parent].is_indispensable => path.needs_indispensable_host = true,
+            None => path.unprotected_count += 1,
         }
         path
     }

@@ -4,17 +4,14 @@
 //! limit. A repair with a freed copy loses frames, so only a publisher whose budget cannot hold a
 //! reserve may count one.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
-use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::PlanViolation;
 use super::routes::{find_parent, is_host_up};
-use crate::budget::{compute_budget_bps, get_uplink_bps};
+use crate::budget::get_uplink_bps;
 use crate::host_load::{FailureLoads, compute_failure_loads};
+use crate::weak_publishers::list_weak_publishers;
 use crate::{PlanInput, find_degradation};
 
 /// The share of the uplink estimate up to which hosts admit repairs.
@@ -83,28 +80,6 @@ fn retire_routes(plan: &Plan) -> Plan {
     let mut plan = plan.clone();
     plan.streams.values_mut().for_each(|routes| routes.previous.clear());
     plan
-}
-
-/// Returns the hosts whose budget is less than the lowest rendition of each of their subscribed
-/// tracks, a second copy of their audio and a second copy of one video track.
-fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
-    let tracks = (input.manifest.tracks.iter())
-        .filter(|(_, track)| !track.subscriptions.is_empty() && is_host_up(input, track.publisher));
-    let copies = tracks.map(|(id, track)| {
-        let bitrates = input.list_renditions(*id).into_iter().map(|(_, bitrate_bps)| bitrate_bps);
-        (track, estimate_wire_bitrate_bps(track.kind, bitrates.fold(track.bitrate_bps, u64::min)))
-    });
-    let mut own_loads_bps = BTreeMap::<HostId, u128>::new();
-    for (track, copy_bps) in copies.clone() {
-        let copy_count = if track.kind == TrackKind::Audio { 2 } else { 1 };
-        *own_loads_bps.entry(track.publisher).or_default() += copy_count * u128::from(copy_bps);
-    }
-    let weak = copies.filter(|&(track, copy_bps)| {
-        let reserve_bps = if track.kind == TrackKind::Video { copy_bps.into() } else { 0 };
-        own_loads_bps[&track.publisher] + reserve_bps
-            > compute_budget_bps(&input.measurements[&track.publisher]).into()
-    });
-    weak.map(|(track, _)| track.publisher).collect()
 }
 
 fn get_total_bps(loads: &FailureLoads, host: HostId, failed_host: Option<HostId>) -> u64 {

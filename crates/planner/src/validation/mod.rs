@@ -1,5 +1,5 @@
-//! Checks a delta before it is committed. Shares only the budget formula and the list of usable
-//! renditions with `planning`.
+//! Checks a delta before it is committed. Shares only the budget formula, the weak publishers and
+//! the usable and target renditions with `planning`.
 
 mod capacity;
 mod routes;
@@ -85,28 +85,32 @@ fn check_retirements(input: &PlanInput, delta: &PlanDelta) -> Result<(), PlanVio
     stream.map_or(Ok(()), |stream| Err(PlanViolation::PrematureRetirement(stream)))
 }
 
-/// Checks that each subscription is served once, protected and at full quality, or is reported.
+/// Checks that each subscription is served once, protected and at least at its target, or is reported.
 fn check_coverage(input: &PlanInput, plan: &Plan) -> Result<(), PlanViolation> {
     for (&track, definition) in &input.manifest.tracks {
         let renditions = StreamId::primary(track)..=StreamId { track, rendition: u8::MAX };
         let current_routes = plan.streams.range(renditions).map(|(_, routes)| &routes.current);
         let usable_streams = input.list_renditions(track);
-        for &host in definition.subscriptions.keys() {
+        // A monitor has no claim to a track, so the plan does not report what it lacks.
+        for &host in definition.subscriptions.keys().filter(|id| !input.manifest.is_monitor(**id)) {
             let mut deliveries = current_routes.clone().filter_map(|route| {
                 let index = route.find_index(host)?;
                 route.get_node(index).subscriber.then_some((route, index))
             });
             let first = deliveries.next();
             let delivery = first.filter(|(route, index)| !route.is_dormant(*index));
-            let rendition = delivery.map(|(route, _)| route.stream.rendition);
+            let is_below_target = delivery.map(|(route, _)| {
+                route.stream.rendition > 0
+                    && route.stream.rendition > input.select_target(track, host)
+            });
             let report = crate::find_degradation(plan, track, host);
             let is_protected =
                 || delivery.is_some_and(|(route, index)| routes::is_protected(route, index));
             let is_consistent = match report.map(|report| (report.state, report.cause)) {
-                None => rendition == Some(0) && is_protected(),
-                Some((DegradationState::Unprotected, _)) => rendition == Some(0),
+                None => is_below_target == Some(false) && is_protected(),
+                Some((DegradationState::Unprotected, _)) => is_below_target == Some(false),
                 Some((DegradationState::Downgraded, _)) => {
-                    rendition > Some(0)
+                    is_below_target == Some(true)
                         && (report.is_some_and(|report| report.unprotected_cause.is_some())
                             || is_protected())
                 }

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::LinkMeasurement;
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -56,20 +55,17 @@ pub fn check_route(input: &PlanInput, route: &Route) -> Result<(), PlanViolation
 
 fn matches_track(input: &PlanInput, route: &Route) -> bool {
     input.manifest.tracks.get(&route.stream.track).is_some_and(|track| {
-        let lower_bitrates = track.renditions.iter().map(|rendition| rendition.bitrate_bps);
-        let mut bitrates = std::iter::once(track.bitrate_bps).chain(lower_bitrates);
         (track.publisher, track.kind) == (route.publisher(), route.kind)
-            && bitrates.nth(route.stream.rendition.into()) == Some(route.bitrate_bps)
+            && input
+                .list_renditions(route.stream.track)
+                .contains(&(route.stream, route.bitrate_bps))
     })
 }
 
+/// Any host may forward a stream, because only its subscribers get the key.
 fn may_receive(input: &PlanInput, route: &Route, node: &RouteNode) -> bool {
-    if node.subscriber {
-        let track = input.manifest.tracks.get(&route.stream.track);
-        track.is_some_and(|track| track.subscriptions.contains_key(&node.host))
-    } else {
-        input.manifest.hosts[&node.host].role == HostRole::Relay
-    }
+    let track = input.manifest.tracks.get(&route.stream.track);
+    !node.subscriber || track.is_some_and(|track| track.subscriptions.contains_key(&node.host))
 }
 
 /// Checks that the links of `host` are permitted. Unless it is dormant, they must also be confirmed

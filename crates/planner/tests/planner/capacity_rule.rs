@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trackmesh_planner::list_usable_renditions;
+use trackmesh_planner::{list_usable_renditions, select_target_rendition};
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
@@ -65,23 +65,30 @@ pub fn assert_capacity_rule(session: &Session) {
     }
 }
 
-/// Returns whether the documented budget of `host` fits the lowest rendition of each of its
-/// subscribed tracks, a second copy of its audio and a second copy of any one video track.
+/// Returns whether the documented budget of `host` fits each rendition of its tracks that a slot
+/// needs, or else the lowest, a second copy of its audio and a second copy of any one video stream.
 fn has_room_for_reserve(session: &Session, host: HostId) -> bool {
-    let [audio_bps, video_bps] = [TrackKind::Audio, TrackKind::Video].map(|kind| {
-        let tracks = session.manifest.tracks.iter().filter(move |(_, track)| {
-            (track.publisher, track.kind) == (host, kind) && !track.subscriptions.is_empty()
-        });
-        tracks.map(move |(id, track)| {
-            let renditions = list_usable_renditions(*id, track, Some(&session.measurements[&host]));
-            estimate_wire_bitrate_bps(kind, renditions.last().unwrap().1)
-        })
-    });
-    let required_bps =
-        2 * audio_bps.sum::<u64>() + video_bps.clone().sum::<u64>() + video_bps.max().unwrap_or(0);
+    let Session { manifest, plan, measurements, .. } = session;
+    let (mut required_bps, mut reserve_bps) = (0, 0);
+    for (&id, track) in manifest.tracks.iter().filter(|(_, track)| track.publisher == host) {
+        let renditions = list_usable_renditions(manifest, plan, id, Some(&measurements[&host]));
+        let mut subscriber_counts = BTreeMap::<_, usize>::new();
+        for &subscriber in track.subscriptions.keys() {
+            let target = select_target_rendition(manifest, measurements, id, subscriber);
+            let needed = renditions.iter().find(|(it, _)| target > 0 && it.rendition == target);
+            *subscriber_counts.entry(*needed.or(renditions.last()).unwrap()).or_default() += 1;
+        }
+        for ((stream, bitrate_bps), subscriber_count) in subscriber_counts {
+            let copy_bps = estimate_wire_bitrate_bps(track.kind, bitrate_bps);
+            required_bps += if track.kind == TrackKind::Audio { 2 * copy_bps } else { copy_bps };
+            if track.kind == TrackKind::Video && (subscriber_count > 1 || stream.rendition == 0) {
+                reserve_bps = copy_bps.max(reserve_bps);
+            }
+        }
+    }
+    required_bps += reserve_bps;
     let measurement = &session.measurements[&host];
     let uplink_bps = measurement.uplink_estimate_bps;
-    let permille = if uplink_bps < measurement.uplink_limit_bps { 920 } else { 955 };
     let signaling_bps = (uplink_bps * 6 / 100).clamp(80_000, 130_000).min(uplink_bps / 8);
-    required_bps <= uplink_bps * permille / 1000 && required_bps + signaling_bps <= uplink_bps
+    required_bps <= uplink_bps * 955 / 1000 && required_bps + signaling_bps <= uplink_bps
 }

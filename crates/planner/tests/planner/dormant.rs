@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use rand::prelude::*;
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::ids::{HostId, TrackId};
-use trackmesh_protocol::plan::DegradationCause;
 use trackmesh_protocol::plan::DegradationState::{Inactive, Shed, Unprotected};
 use trackmesh_protocol::route::Route;
 
@@ -166,9 +165,11 @@ fn every_delta_is_valid_while_hosts_return_near_capacity() {
 
 /// Collects the subscriptions that are inactive, and reported to have capacity or to lack it.
 fn collect_inactive(session: &Session, has_capacity: bool) -> BTreeSet<(TrackId, HostId)> {
-    let entries = session.plan.degradations.iter().filter(|entry| {
-        entry.state == Inactive && (entry.cause != DegradationCause::UplinkCapacity) == has_capacity
-    });
+    let entries = session
+        .plan
+        .degradations
+        .iter()
+        .filter(|entry| entry.state == Inactive && entry.may_lack_capacity != has_capacity);
     entries.map(|entry| (entry.track, entry.host)).collect()
 }
 

@@ -8,7 +8,6 @@ use proptest::test_runner::{Config, RngSeed};
 use rand::prelude::*;
 use trackmesh_planner::plan_session;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
 use trackmesh_protocol::plan::DegradationState;
 
@@ -19,7 +18,9 @@ fn generate_parameters() -> impl Strategy<Value = Parameters> {
     let hosts = (4..14u32, 0..3u32, 0..2u32);
     let load = (1_000_000..6_000_000u64, prop::option::of(Just(500_000)), 1..6usize);
     let network = (10.0..250.0, prop_oneof![Just(0.0), 0.0..0.5]);
-    (hosts, load, network).prop_map(|(hosts, load, network)| Parameters {
+    let slot_scales = prop_oneof![Just(&[][..]), Just(&[1.0, 0.5, 0.3, 0.1][..])];
+    (hosts, load, network, slot_scales).prop_map(|(hosts, load, network, slot_scales)| Parameters {
+        slot_scales,
         performer_count: hosts.0,
         relay_count: hosts.1,
         private_count: hosts.2,
@@ -29,6 +30,7 @@ fn generate_parameters() -> impl Strategy<Value = Parameters> {
         audio_count: load.2,
         max_one_way_delay_ms: network.0,
         unreachable_share: network.1,
+        ..REFERENCE
     })
 }
 
@@ -102,7 +104,8 @@ fn assert_settled(session: &Session) {
                 session.suspects.contains(&node.host) && routes.current.is_dormant(index);
             assert!(session.measurements.contains_key(&node.host) || is_suspect);
             assert_eq!(node.subscriber, subscriptions.contains_key(&node.host));
-            assert!(node.subscriber || session.manifest.hosts[&node.host].role == HostRole::Relay);
+            let mut suppliers = routes.current.nodes.iter().flat_map(|it| [it.parent, it.backup]);
+            assert!(node.subscriber || suppliers.any(|supplier| supplier == Some(index)));
         }
     }
 }

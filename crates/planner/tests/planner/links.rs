@@ -170,6 +170,7 @@ fn create_session_with_route(relay_count: u32, edges: &[Edge]) -> Session {
         Parameters { performer_count: 5, relay_count, video_count: 0, audio_count: 0, ..HEAVY };
     let mut session = Session::new(parameters, 0);
     add_route(&mut session, TrackId(0), edges);
+    (0..5).for_each(|host| session.forbid_relaying(HostId(host)));
     session
 }
 
@@ -220,6 +221,25 @@ fn edge_leaves_a_link_that_becomes_lossy() {
     session.get_measurement_mut(parent).links.get_mut(&child).unwrap().loss_permille = 150;
     session.settle_plan();
     assert_ne!(session.collect_parents()[&(route.stream, child)], parent);
+}
+
+#[test]
+fn a_hop_too_long_for_a_retransmission_is_split_at_a_host_on_the_way() {
+    for (direct_ms, half_ms, expected_parent) in [(130, 70, HostId(1)), (65, 35, HostId(0))] {
+        let parameters =
+            Parameters { performer_count: 3, video_count: 0, audio_count: 0, ..REFERENCE };
+        let mut session = Session::new(parameters, 0);
+        for (first, second, delay_ms) in [(0, 1, half_ms), (1, 2, half_ms), (0, 2, direct_ms)] {
+            for (host, peer) in [(first, second), (second, first)] {
+                let links = &mut session.get_measurement_mut(HostId(host)).links;
+                links.get_mut(&HostId(peer)).unwrap().round_trip_us = delay_ms * 2000;
+            }
+        }
+        (1..3).for_each(|host| session.add_subscription(HostId(host), TrackId(0), 0));
+        session.settle_plan();
+        let parent = session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))];
+        assert_eq!(parent, expected_parent, "direct_ms={direct_ms}");
+    }
 }
 
 #[test]

@@ -6,8 +6,11 @@ mod dormant;
 mod histories;
 mod links;
 mod model;
+mod monitors;
 mod relay_nodes;
+mod relay_selection;
 mod renditions;
+mod slots;
 mod transitions;
 mod validation;
 

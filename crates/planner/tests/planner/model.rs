@@ -7,6 +7,7 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use trackmesh_planner::{PlanInput, plan_session, validate_delta};
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
+use trackmesh_protocol::layout::{Region, Slot};
 use trackmesh_protocol::manifest::{
     Host, HostRole, Manifest, Rendition, Subscription, Track, TrackKind,
 };
@@ -28,6 +29,9 @@ pub struct Parameters {
     /// Subscriptions of each performer.
     pub video_count: usize,
     pub audio_count: usize,
+    /// Each performer draws its videos in slots of these shares of the canvas's width and height.
+    pub slot_scales: &'static [f64],
+    pub uplink_bps: u64,
     pub max_one_way_delay_ms: f64,
     /// Share of the pairs of performers without a link.
     pub unreachable_share: f64,
@@ -41,14 +45,33 @@ pub const REFERENCE: Parameters = Parameters {
     rendition_bps: None,
     video_count: 10,
     audio_count: 10,
+    slot_scales: &[],
+    uplink_bps: UPLINK_BPS,
     max_one_way_delay_ms: 50.0,
     unreachable_share: 0.0,
 };
 pub const OVERLOAD: Parameters = Parameters { video_bps: 3_000_000, ..REFERENCE };
 pub const HEAVY: Parameters = Parameters { video_count: 6, audio_count: 14, ..OVERLOAD };
+/// One slot of 1280x720, three of 640x360 and six of 320x180, beside a broadcast.
+pub const REAL_SHOW: Parameters = Parameters {
+    slot_scales: &[0.667, 0.333, 0.333, 0.333, 0.167, 0.167, 0.167, 0.167, 0.167, 0.167],
+    uplink_bps: 14_500_000,
+    ..OVERLOAD
+};
 pub const GLOBAL: Parameters = Parameters { max_one_way_delay_ms: 130.0, ..REFERENCE };
 pub const HOME_NETWORKS: Parameters =
     Parameters { relay_count: 2, private_count: 4, unreachable_share: 0.25, ..REFERENCE };
+
+pub fn create_slot(source: Option<&str>, scale: f64) -> Slot {
+    Slot {
+        name: String::new(),
+        source: source.map(str::to_owned),
+        region: Region { x: 0.0, y: 0.0, width: scale, height: scale },
+        crop: None,
+        chroma_key: None,
+        label: None,
+    }
+}
 
 pub struct Session {
     pub parameters: Parameters,
@@ -90,7 +113,7 @@ impl Session {
         let (role, uplink_bps) = if is_relay {
             (HostRole::Relay, RELAY_UPLINK_BPS)
         } else {
-            (HostRole::Performer, UPLINK_BPS)
+            (HostRole::Performer, self.parameters.uplink_bps)
         };
         let private = id.0 < self.parameters.private_count;
         self.manifest.hosts.insert(
@@ -101,6 +124,7 @@ impl Session {
                 private,
                 layout: Default::default(),
                 uplink_bps: None,
+                take_number: None,
             },
         );
         let measurement = HostMeasurement {
@@ -128,6 +152,7 @@ impl Session {
                 bitrate_bps,
                 renditions: Vec::from_iter(rendition),
                 subscriptions: BTreeMap::new(),
+                input: Default::default(),
             };
             self.manifest.tracks.insert(TrackId(4 * id.0 + index), track);
         }
@@ -169,8 +194,13 @@ impl Session {
     }
 
     pub fn add_subscription(&mut self, host: HostId, track: TrackId, priority: i32) {
-        let subscription =
-            Subscription { priority, standby: false, since_version: self.manifest.version };
+        let subscription = Subscription {
+            priority,
+            standby: false,
+            quality: Default::default(),
+            bus: Default::default(),
+            since_version: self.manifest.version,
+        };
         self.get_track_mut(track).subscriptions.insert(host, subscription);
     }
 
@@ -179,6 +209,7 @@ impl Session {
         self.manifest.version += 1;
         for host in (0..self.parameters.performer_count).map(HostId) {
             self.replace_subscriptions(host, replaced_count);
+            self.fill_slots(host, true);
         }
     }
 
@@ -205,6 +236,26 @@ impl Session {
             for (track, _) in added.unwrap() {
                 self.add_subscription(host, *track, 0);
             }
+        }
+        self.fill_slots(host, false);
+    }
+
+    /// Draws the videos of `host` in its slots. Each keeps its slot, unless `swaps_slots`.
+    pub fn fill_slots(&mut self, host: HostId, swaps_slots: bool) {
+        let tracks = self.manifest.tracks.values().filter(|track| {
+            track.kind == TrackKind::Video && track.subscriptions.contains_key(&host)
+        });
+        let mut names = Vec::from_iter(tracks.map(|track| track.name.clone()));
+        let slots = &mut self.manifest.hosts.get_mut(&host).unwrap().layout.slots;
+        let scales = &self.parameters.slot_scales[slots.len()..];
+        slots.extend(scales.iter().map(|scale| create_slot(None, *scale)));
+        for slot in slots.iter_mut() {
+            slot.source.take_if(|name| swaps_slots || !names.contains(name));
+            names.retain(|name| slot.source.as_ref() != Some(name));
+        }
+        for slot in slots.iter_mut().filter(|slot| slot.source.is_none()) {
+            let index = (0..names.len()).choose(&mut self.random);
+            slot.source = index.map(|index| names.swap_remove(index));
         }
     }
 
@@ -264,6 +315,6 @@ impl Session {
             routes.current.bitrate_bps * subscribers.count() as u64
         });
         payloads_bps.sum::<u64>() as f64
-            / (u64::from(self.parameters.performer_count) * UPLINK_BPS) as f64
+            / (u64::from(self.parameters.performer_count) * self.parameters.uplink_bps) as f64
     }
 }

@@ -168,6 +168,7 @@ fn a_retirement_resumes_an_interrupted_subscription_before_an_older_staged_one()
     let mut session = Session::new(Parameters { performer_count: 8, ..IDLE }, 0);
     (0..4).for_each(|track| session.get_track_mut(TrackId(track)).bitrate_bps = 5_000_000);
     (3..8).for_each(|host| session.get_measurement_mut(HostId(host)).uplink_estimate_bps = 500_000);
+    (1..3).for_each(|host| session.forbid_relaying(HostId(host)));
     (2..4).for_each(|track| session.add_subscription(HostId(6), TrackId(track), 0));
     (1..6).for_each(|host| session.add_subscription(HostId(host), TRACK, 0));
     session.settle_plan();

@@ -66,7 +66,8 @@ pub struct EditView {
     /// Only if true: the track was removed, and the edit applies to no later track of that name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub track_removed: bool,
-    /// Null for a next-frame command until the publisher has chosen the timestamp.
+    /// Null for a next-frame command until the publisher has chosen the timestamp. The verdict of a
+    /// `clear` without a requested timestamp includes the delay of the track's input.
     pub target_timestamp_us: Option<SessionTimestamp>,
     pub operation: EditOperation,
     /// The name of the token that submitted the command.

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::Problem;
 use crate::layout::Layout;
-use crate::manifest::{Manifest, TrackKind};
+use crate::manifest::{Bus, Manifest, Track, TrackKind};
 use crate::time::SessionTimestamp;
 
 /// A text message from the host to an encoder on `/v1/publish/{track}`.
@@ -18,6 +18,8 @@ pub enum PublisherMessage {
     KeyframeRequest,
     /// A frame was not published, or the host is about to close the connection.
     Error { code: String, detail: String },
+    /// With `?receipts=true`: the host has processed the frames up to the one with `timestamp_us`.
+    Receipt { timestamp_us: Option<SessionTimestamp>, is_published: bool },
 }
 
 impl From<Problem> for PublisherMessage {
@@ -43,7 +45,7 @@ pub enum CompositorMessage {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         still_pictures: Vec<StillPicture>,
     },
-    Composition(Composition),
+    Composition(Box<Composition>),
 }
 
 /// A picture that was still the current one of `track` `age_us` ago, according to its publisher.
@@ -59,9 +61,18 @@ pub struct StillPicture {
 pub struct Composition {
     pub host: String,
     pub layout: Layout,
+    /// The subscriptions on the program bus.
     pub subscriptions: Vec<SubscribedTrack>,
+    /// The subscriptions that only the host's headphones may play.
+    pub monitor_subscriptions: Vec<SubscribedTrack>,
     /// The host's own video tracks, as `HOST/TRACK`.
     pub own_video_tracks: Vec<String>,
+    /// The host's own audio tracks that its broadcast plays, as `HOST/TRACK`.
+    pub own_audio_tracks: Vec<String>,
+    /// The host's own audio tracks that its broadcast must not play.
+    pub off_air_tracks: Vec<String>,
+    /// The other tracks of the session. A track in no list has been removed.
+    pub unsubscribed_tracks: Vec<String>,
     /// The names of the slots that the stored scenes give this host.
     pub scene_slots: BTreeSet<String>,
     /// The hosts that are known not to be in the session now.
@@ -81,21 +92,35 @@ impl Composition {
     pub fn new(manifest: &Manifest, host_name: &str, absent_hosts: Vec<String>) -> Self {
         let entry = manifest.hosts.iter().find(|(_, host)| host.name == host_name);
         let (host_id, host) = entry.unzip();
-        let subscriptions = manifest.tracks.values().filter_map(|track| {
-            let standby = track.subscriptions.get(host_id?)?.standby;
-            Some(SubscribedTrack { track: track.name.clone(), kind: track.kind, standby })
-        });
-        let own_video_tracks = manifest
-            .tracks
-            .values()
-            .filter(|track| Some(&track.publisher) == host_id && track.kind == TrackKind::Video);
+        let is_on_bus =
+            |track: &Track, bus| host_id.and_then(|id| manifest.find_bus(track, *id)) == Some(bus);
+        let list_subscriptions = |bus| {
+            let tracks = manifest.tracks.values().filter(|track| is_on_bus(track, bus));
+            Vec::from_iter(tracks.filter_map(|track| {
+                let standby = track.subscriptions.get(host_id?)?.standby;
+                Some(SubscribedTrack { track: track.name.clone(), kind: track.kind, standby })
+            }))
+        };
+        let (own_tracks, other_tracks): (Vec<_>, Vec<_>) =
+            manifest.tracks.values().partition(|track| Some(&track.publisher) == host_id);
+        let list_own_tracks = |kind, bus| {
+            let tracks =
+                own_tracks.iter().filter(|track| track.kind == kind && is_on_bus(track, bus));
+            tracks.map(|track| track.name.clone()).collect()
+        };
+        let unsubscribed_tracks = (other_tracks.iter())
+            .filter(|track| host_id.is_some_and(|id| !track.subscriptions.contains_key(id)));
         let scene_hosts = manifest.scenes.values().filter_map(|scene| scene.hosts.get(host_name));
         let scene_slots = scene_hosts.flat_map(|host| &host.layout.slots);
         Self {
             host: host_name.to_owned(),
             layout: host.map(|host| host.layout.clone()).unwrap_or_default(),
-            subscriptions: subscriptions.collect(),
-            own_video_tracks: own_video_tracks.map(|track| track.name.clone()).collect(),
+            subscriptions: list_subscriptions(Bus::Program),
+            monitor_subscriptions: list_subscriptions(Bus::Monitor),
+            own_video_tracks: list_own_tracks(TrackKind::Video, Bus::Program),
+            own_audio_tracks: list_own_tracks(TrackKind::Audio, Bus::Program),
+            off_air_tracks: list_own_tracks(TrackKind::Audio, Bus::Monitor),
+            unsubscribed_tracks: unsubscribed_tracks.map(|track| track.name.clone()).collect(),
             scene_slots: scene_slots.map(|slot| slot.name.clone()).collect(),
             absent_hosts,
         }

@@ -7,7 +7,9 @@ use utoipa::ToSchema;
 
 use super::PlanView;
 use crate::layout::Layout;
-use crate::manifest::{HostRole, Manifest, Rendition, Scene, TrackKind};
+use crate::manifest::{
+    Bus, HostRole, Manifest, Quality, Rendition, Scene, SceneSubscription, TrackKind,
+};
 use crate::operation::Operation;
 use crate::time::SessionTimestamp;
 
@@ -25,6 +27,12 @@ pub struct ManifestView {
     /// The hosts for which a scene was taken, and that have not left it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts_on_scene: Vec<String>,
+    /// The performers whose audio no broadcast plays.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts_in_break: Vec<String>,
+    /// Whether a host that is added is in a break.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub session_in_break: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -45,9 +53,12 @@ pub struct TrackView {
     pub kind: TrackKind,
     pub bitrate_bps: u64,
     pub renditions: Vec<Rendition>,
+    /// Postpones each `clear` while the track's input states no capture times.
+    #[serde(default = "crate::manifest::get_default_input_delay_ms")]
+    pub max_input_delay_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SubscriptionView {
     /// The subscriber.
     pub host: String,
@@ -55,11 +66,23 @@ pub struct SubscriptionView {
     pub track: String,
     pub priority: i32,
     pub standby: bool,
+    #[serde(default, skip_serializing_if = "Quality::is_default")]
+    pub quality: Quality,
+    #[serde(default, skip_serializing_if = "Bus::is_default")]
+    pub bus: Bus,
+}
+
+impl From<SubscriptionView> for SceneSubscription {
+    fn from(
+        SubscriptionView { track, priority, standby, quality, bus, .. }: SubscriptionView,
+    ) -> Self {
+        Self { track, priority, standby, quality, bus: bus.omit_default() }
+    }
 }
 
 impl From<&Manifest> for ManifestView {
     fn from(manifest: &Manifest) -> Self {
-        let hosts = manifest.hosts.values().map(|host| HostView {
+        let hosts = manifest.iter_crew_hosts().map(|(_, host)| HostView {
             host: host.name.clone(),
             role: host.role,
             private: host.private,
@@ -71,13 +94,19 @@ impl From<&Manifest> for ManifestView {
             kind: track.kind,
             bitrate_bps: track.bitrate_bps,
             renditions: track.renditions.clone(),
+            max_input_delay_ms: track.input.max_delay_ms,
         });
         let subscriptions = manifest.tracks.values().flat_map(|track| {
-            track.subscriptions.iter().map(|(host, subscription)| SubscriptionView {
+            // A monitor's subscriptions follow from its role.
+            let stated =
+                track.subscriptions.iter().filter(|(host, _)| !manifest.is_monitor(**host));
+            stated.map(|(host, subscription)| SubscriptionView {
                 host: manifest.hosts[host].name.clone(),
                 track: track.name.clone(),
                 priority: subscription.priority,
                 standby: subscription.standby,
+                quality: subscription.quality,
+                bus: subscription.bus,
             })
         });
         Self {
@@ -90,6 +119,13 @@ impl From<&Manifest> for ManifestView {
             hosts_on_scene: (manifest.list_hosts_on_scene().iter())
                 .filter_map(|id| Some(manifest.hosts.get(id)?.name.clone()))
                 .collect(),
+            hosts_in_break: (manifest.iter_crew_hosts())
+                .filter(|(id, host)| {
+                    host.role == HostRole::Performer && manifest.breaks.contains(**id)
+                })
+                .map(|(_, host)| host.name.clone())
+                .collect(),
+            session_in_break: manifest.breaks.is_session_wide(),
         }
     }
 }
@@ -105,7 +141,10 @@ pub struct ChangeRequest {
     /// The change is refused with 409 unless the session's status has this `created_at_us`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_created_at_us: Option<SessionTimestamp>,
-    /// The change is refused with 409 if it removes a track that has an uncleared edit.
+    /// Without it, a change that removes a track with an uncleared edit is refused with 409.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub end_edits: bool,
+    /// Overrides `end_edits`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keep_edits: bool,
     /// `subscribe` keeps the priority of a subscription that exists before the change.
@@ -130,15 +169,18 @@ pub struct ChangeResponse {
     /// Whether `version` is the first result of the idempotency key in a session that has ended.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub session_ended: bool,
-    /// Only after a dry run: whether no subscription would be shed or downgraded.
+    /// With `plan`: whether no subscription would be shed or downgraded.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fits: Option<bool>,
-    /// Only after a dry run: the plan that would result.
+    /// After a dry run or with `report`: the plan that results if nothing else changes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanView>,
-    /// Only after a dry run: the hosts that `plan` includes without a report of their uplink.
+    /// The hosts that `plan` includes without a report of their uplink.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assumed_uplinks: Vec<AssumedUplink>,
+    /// The hosts that `plan` omits, with their uplinks, because they are not up.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent_hosts: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

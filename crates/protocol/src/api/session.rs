@@ -1,8 +1,11 @@
 //! Sessions, invitations and tokens.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::SessionHealth;
 use crate::keys::Secret;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -20,6 +23,9 @@ pub struct SessionSummary {
     pub host_count: usize,
     pub track_count: usize,
     pub subscription_count: usize,
+    /// Present in the list of sessions.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub health: Option<SessionHealth>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -27,6 +33,8 @@ pub struct SessionList {
     pub sessions: Vec<SessionSummary>,
     /// The role of the request's token.
     pub role: TokenRole,
+    /// The name of that token, which is the `author` of its changes and edits.
+    pub token_name: String,
     /// Where browsers reach the replicas. Only pages of these origins may call another one.
     pub console_origins: Vec<String>,
 }
@@ -96,4 +104,14 @@ pub struct TokenResponse {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TokenList {
     pub tokens: Vec<TokenDescription>,
+}
+
+/// What a restore or a detected rollback has suspended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RestoreStatus {
+    /// While true, no edit is `accepted`.
+    pub restore_unconfirmed: bool,
+    pub suspended_tokens: Vec<String>,
+    /// By session, the hosts whose invitations are suspended.
+    pub suspended_hosts: BTreeMap<String, Vec<String>>,
 }

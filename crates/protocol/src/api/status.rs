@@ -21,6 +21,11 @@ pub struct SessionStatus {
     /// Distinguishes the session from an ended one of the same name.
     #[serde(default)]
     pub created_at_us: SessionTimestamp,
+    #[serde(default)]
+    pub director_release: String,
+    /// See `RestoreStatus`.
+    #[serde(default)]
+    pub restore_unconfirmed: bool,
     pub manifest_version: u64,
     pub plan_version: u64,
     pub current_scene: Option<String>,
@@ -43,6 +48,8 @@ pub enum HostState {
     Left,
     /// The host's invitation was revoked or replaced.
     Revoked,
+    /// The host cannot join, because its `release` differs from `director_release`.
+    NeedsUpgrade,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +57,9 @@ pub struct HostStatusView {
     pub host: String,
     pub role: HostRole,
     pub state: HostState,
+    /// Present in the state `needs_upgrade`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release: Option<String>,
     pub incarnation: Option<Incarnation>,
     pub planned_bps: u64,
     /// The most that the failure of one other host adds to `planned_bps`.
@@ -69,7 +79,8 @@ pub struct MeasurementView {
     pub links: Vec<LinkView>,
     /// The host's tracks whose encoder exceeds the declared bitrate.
     pub tracks_over_bitrate: Vec<String>,
-    /// One entry for each rendition of each of the host's tracks.
+    /// One entry for the source and each declared rendition of the host's tracks, and one for
+    /// default renditions that the media stage cannot produce.
     #[serde(default)]
     pub encoders: Vec<EncoderView>,
     /// Why the host refused input that belongs to no track, unless an encoder has started since.

@@ -61,6 +61,8 @@ fn scans_manifest(operation: &Operation) -> bool {
     matches!(
         operation,
         Operation::UpdateHost { role: Some(_), .. }
+            | Operation::StartRecording { host: None }
+            | Operation::StopRecording { host: None }
             | Operation::RemoveHost { .. }
             | Operation::RemoveTrack { .. }
     )

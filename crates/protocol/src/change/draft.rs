@@ -1,4 +1,4 @@
-//! A manifest under change, and the operations on hosts, tracks and subscriptions.
+//! A manifest under change, and the operations on hosts and tracks.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -10,11 +10,12 @@ use crate::layout::Layout;
 use crate::limits::{
     MAX_HOSTS_PER_SESSION, MAX_RENDITIONS_PER_TRACK, MAX_TRACKS_PER_HOST, RENDITION_PIXEL_RANGE,
 };
-use crate::manifest::{Host, HostRole, Manifest, Rendition, Subscription, Track, TrackKind};
+use crate::manifest::{Host, HostRole, Manifest, Rendition, SceneSubscription, Track, TrackKind};
 use crate::operation::Operation;
 use crate::validation::{InvalidValue, validate_name, validate_range};
 
 const MAX_BITRATE_BPS: u64 = 1_000_000_000;
+const MAX_INPUT_DELAY_MS: u64 = 60_000;
 const MAX_UPLINK_BPS: u64 = 1_000_000_000_000;
 
 pub(super) type Result<T = ()> = std::result::Result<T, InvalidValue>;
@@ -24,7 +25,7 @@ pub(super) struct Draft<'a> {
     pub manifest: Manifest,
     host_ids: BTreeMap<&'a str, HostId>,
     track_ids: BTreeMap<&'a str, TrackId>,
-    /// Includes each track to which a host subscribes. Built by the first `take_scene`.
+    /// Includes each track that a host subscribes to. Built by the first `take_scene`.
     pub subscribed_tracks: Option<BTreeMap<HostId, Vec<TrackId>>>,
     /// At least the entries of all scenes, as it ignores removals. Counted by the first `set_scene`.
     pub scene_entry_count: Option<usize>,
@@ -42,7 +43,7 @@ impl<'a> Draft<'a> {
                 hosts_on_scene: Some(base.list_hosts_on_scene()),
                 ..base.clone()
             },
-            host_ids: base.hosts.iter().map(|(id, host)| (&*host.name, *id)).collect(),
+            host_ids: base.iter_crew_hosts().map(|(id, host)| (&*host.name, *id)).collect(),
             track_ids: base.tracks.iter().map(|(id, track)| (&*track.name, *id)).collect(),
             subscribed_tracks: None,
             scene_entry_count: None,
@@ -57,6 +58,8 @@ impl<'a> Draft<'a> {
             Operation::UpdateHost { host, role, private, uplink_bps } => {
                 self.update_host(host, *role, *private, *uplink_bps)
             }
+            Operation::StartRecording { host } => self.start_recording(host.as_deref()),
+            Operation::StopRecording { host } => self.stop_recording(host.as_deref()),
             Operation::RemoveHost { host } => self.remove_host(host),
             Operation::AddTrack { track, kind, bitrate_bps, renditions } => {
                 self.add_track(track, *kind)?;
@@ -65,11 +68,24 @@ impl<'a> Draft<'a> {
             Operation::UpdateTrack { track, bitrate_bps, renditions } => {
                 self.set_bitrates(track, *bitrate_bps, renditions)
             }
-            Operation::RemoveTrack { track } => self.remove_track(track),
-            Operation::Subscribe { host, track, priority, standby } => {
-                let (host, track) = self.resolve_subscription(host, track)?;
-                self.upsert_subscription(host, track, *priority, *standby);
+            Operation::SetInputDelay { track, max_input_delay_ms: delay_ms } => {
+                let track = self.get_track_mut(self.resolve_track("track", track)?);
+                track.input.max_delay_ms = *delay_ms;
+                validate_range("max_input_delay_ms", *delay_ms, 0..=MAX_INPUT_DELAY_MS)
+            }
+            Operation::ConfirmInput { track } => {
+                self.get_track_mut(self.resolve_track("track", track)?).input.confirmation_count +=
+                    1;
                 Ok(())
+            }
+            Operation::RemoveTrack { track } => self.remove_track(track),
+            Operation::Subscribe { host, track, priority, standby, quality, bus } => {
+                let (priority, standby, quality, bus) = (*priority, *standby, *quality, *bus);
+                let track = track.clone();
+                self.subscribe_host(
+                    host,
+                    &SceneSubscription { track, priority, standby, quality, bus },
+                )
             }
             Operation::Unsubscribe { host, track } => self.remove_subscription(host, track),
             Operation::SetLayout { host, layout } => self.set_layout(host, layout),
@@ -77,10 +93,27 @@ impl<'a> Draft<'a> {
             Operation::RemoveScene { name } => self.remove_scene(name),
             Operation::TakeScene { name } => self.take_scene(name),
             Operation::LeaveScene { host } => self.leave_scene(host),
+            Operation::StartBreak { host } => self.set_break(host.as_deref(), true),
+            Operation::EndBreak { host } => self.set_break(host.as_deref(), false),
         }
     }
 
+    fn set_break(&mut self, host: Option<&str>, is_in_break: bool) -> Result {
+        let host = host.map(|name| self.resolve_host(name)).transpose()?;
+        self.manifest.breaks.set_state(host, is_in_break);
+        Ok(())
+    }
+
+    /// Refuses a monitor, whose role, subscriptions and layout are not the crew's to set.
     pub fn resolve_host(&self, name: &str) -> Result<HostId> {
+        let id = self.resolve_any_host(name)?;
+        if self.manifest.is_monitor(id) {
+            return Err(InvalidValue::new("host", name, "is a monitor, which can only be removed"));
+        }
+        Ok(id)
+    }
+
+    fn resolve_any_host(&self, name: &str) -> Result<HostId> {
         let id = self.host_ids.get(name).copied();
         id.ok_or_else(|| InvalidValue::new("host", name, "is not a host of the session"))
     }
@@ -90,36 +123,7 @@ impl<'a> Draft<'a> {
         id.ok_or_else(|| InvalidValue::new(parameter, name, "is not a HOST/TRACK of the session"))
     }
 
-    /// Checks that the host may subscribe to the track.
-    pub fn resolve_subscription(&self, host: &str, track: &str) -> Result<(HostId, TrackId)> {
-        let (host_id, track_id) = (self.resolve_host(host)?, self.resolve_track("track", track)?);
-        if self.manifest.hosts[&host_id].role == HostRole::Relay {
-            return Err(InvalidValue::new("host", host, "is a relay node, which cannot subscribe"));
-        }
-        if self.manifest.tracks[&track_id].publisher == host_id {
-            let reason = format!("is published by host={host:?}, which cannot subscribe to it");
-            return Err(InvalidValue::new("track", track, reason));
-        }
-        Ok((host_id, track_id))
-    }
-
-    pub fn upsert_subscription(
-        &mut self,
-        host: HostId,
-        track: TrackId,
-        priority: i32,
-        standby: bool,
-    ) {
-        let version = self.manifest.version;
-        let subscriptions = &mut self.get_track_mut(track).subscriptions;
-        let since_version = subscriptions.get(&host).map_or(version, |old| old.since_version);
-        subscriptions.insert(host, Subscription { priority, standby, since_version });
-        if let Some(subscribed_tracks) = &mut self.subscribed_tracks {
-            subscribed_tracks.entry(host).or_default().push(track);
-        }
-    }
-
-    fn get_track_mut(&mut self, id: TrackId) -> &mut Track {
+    pub fn get_track_mut(&mut self, id: TrackId) -> &mut Track {
         self.manifest.tracks.get_mut(&id).expect("track_ids lists existing tracks only")
     }
 
@@ -129,7 +133,7 @@ impl<'a> Draft<'a> {
         if self.host_ids.insert(name, id).is_some() {
             return Err(InvalidValue::new("host", name, "already exists"));
         }
-        if self.manifest.hosts.len() >= MAX_HOSTS_PER_SESSION {
+        if self.host_ids.len() > MAX_HOSTS_PER_SESSION {
             let reason = format!("exceeds the limit of {MAX_HOSTS_PER_SESSION} hosts per session");
             return Err(InvalidValue::new("host", name, reason));
         }
@@ -141,6 +145,7 @@ impl<'a> Draft<'a> {
             private,
             layout: Layout::default(),
             uplink_bps: None,
+            take_number: None,
         };
         self.manifest.hosts.insert(id, host);
         Ok(())
@@ -154,6 +159,9 @@ impl<'a> Draft<'a> {
         uplink_bps: Option<u64>,
     ) -> Result {
         let id = self.resolve_host(name)?;
+        if role == Some(HostRole::Monitor) {
+            return Err(InvalidValue::new("host", name, "exists, and cannot become a monitor"));
+        }
         if role == Some(HostRole::Relay) && self.has_media(id, name) {
             let reason =
                 "has tracks or subscriptions, now or in a scene, which a relay node cannot";
@@ -181,7 +189,7 @@ impl<'a> Draft<'a> {
     }
 
     fn remove_host(&mut self, name: &'a str) -> Result {
-        let id = self.resolve_host(name)?;
+        let id = self.resolve_any_host(name)?;
         for track in Vec::from_iter(self.list_track_names(name)) {
             self.remove_track(track)?;
         }
@@ -192,6 +200,7 @@ impl<'a> Draft<'a> {
         }
         self.manifest.hosts.remove(&id);
         self.manifest.hosts_on_scene.get_or_insert_default().remove(&id);
+        self.manifest.breaks.remove_exception(id);
         self.host_ids.remove(name);
         Ok(())
     }
@@ -232,6 +241,7 @@ impl<'a> Draft<'a> {
             bitrate_bps: 0,
             renditions: Vec::new(),
             subscriptions: BTreeMap::new(),
+            input: Default::default(),
         };
         self.manifest.tracks.insert(id, track);
         Ok(())
@@ -259,15 +269,6 @@ impl<'a> Draft<'a> {
         self.track_ids.remove(name);
         self.pending_removals.record_removed_track(name);
         self.entry_counter.iter_mut().for_each(|counter| counter.remove_track(name));
-        Ok(())
-    }
-
-    fn remove_subscription(&mut self, host: &str, track: &str) -> Result {
-        let (host_id, track_id) = (self.resolve_host(host)?, self.resolve_track("track", track)?);
-        if self.get_track_mut(track_id).subscriptions.remove(&host_id).is_none() {
-            let reason = format!("has no subscription to track={track:?}");
-            return Err(InvalidValue::new("host", host, reason));
-        }
         Ok(())
     }
 }

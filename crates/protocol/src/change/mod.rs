@@ -3,8 +3,11 @@
 mod cost;
 mod draft;
 mod entry_counter;
+mod monitor;
+mod recording;
 mod removals;
 mod scene;
+mod subscription;
 #[cfg(test)]
 mod tests;
 
@@ -54,6 +57,7 @@ impl Manifest {
                 .map_err(|cause| ChangeError::InvalidOperation { index, cause })?;
         }
         draft.flush_removals();
+        draft.subscribe_monitors();
         Ok(draft.manifest)
     }
 }

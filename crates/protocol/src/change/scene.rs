@@ -9,7 +9,7 @@ use super::draft::{Draft, Result};
 use super::entry_counter::EntryCounter;
 use crate::ids::{HostId, TrackId};
 use crate::layout::{Layout, Slot};
-use crate::limits::{MAX_LABEL_BYTES, MAX_SLOTS_PER_LAYOUT};
+use crate::limits::{CANVAS_PIXEL_RANGE, MAX_LABEL_BYTES, MAX_SLOTS_PER_LAYOUT};
 use crate::manifest::{Manifest, Scene, SceneHost, TrackKind};
 use crate::validation::{
     InvalidValue, validate_color, validate_name, validate_range, validate_region,
@@ -29,18 +29,19 @@ impl<'a> Draft<'a> {
 
     pub fn set_scene(&mut self, name: &'a str, scene: &Scene) -> Result {
         validate_name("name", name)?;
-        for (host, scene_host) in &scene.hosts {
+        let mut stored_scene = scene.clone();
+        for (host, scene_host) in &mut stored_scene.hosts {
             let id = self.resolve_host(host).map_err(|error| error.nest_in("scene"))?;
             if self.manifest.current_scene.as_deref() == Some(name) {
                 self.manifest.hosts_on_scene.get_or_insert_default().insert(id);
             }
-            self.validate_scene_host(host, scene_host)
+            self.resolve_scene_host(host, scene_host)
                 .map_err(|error| error.nest_in(format_args!("scene.hosts[{host:?}]")))?;
         }
         let scenes = &mut self.manifest.scenes;
         let previous_count =
             self.scene_entry_count.unwrap_or_else(|| scenes.values().map(count_entries).sum());
-        let replaced = scenes.insert(name.to_owned(), scene.clone());
+        let replaced = scenes.insert(name.to_owned(), stored_scene);
         self.pending_removals.record_stored_scene(name);
         let mut entry_count =
             previous_count + count_entries(scene) - replaced.as_ref().map_or(0, count_entries);
@@ -79,13 +80,12 @@ impl<'a> Draft<'a> {
             let mut scene_tracks = BTreeSet::new();
             for subscription in &scene_host.subscriptions {
                 let track = self.resolve_track("track", &subscription.track)?;
-                self.upsert_subscription(host, track, subscription.priority, subscription.standby);
+                let bus = subscription.bus.unwrap_or_default();
+                self.upsert_subscription(host, track, subscription, bus);
                 scene_tracks.insert(track);
             }
             for id in previous_tracks.iter().filter(|id| !scene_tracks.contains(id)) {
-                if let Some(track) = self.manifest.tracks.get_mut(id) {
-                    track.subscriptions.remove(&host);
-                }
+                self.remove_scene_subscription(host, *id);
             }
             self.set_layout(&host_name, &scene_host.layout)?;
             self.manifest.hosts_on_scene.get_or_insert_default().insert(host);
@@ -105,7 +105,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// The caller must remove or upsert the subscription to each returned track.
+    /// The caller must upsert each subscription that a later scene could remove.
     fn take_subscribed_tracks(&mut self, host: HostId) -> Vec<TrackId> {
         let subscribed_tracks = self.subscribed_tracks.get_or_insert_with(|| {
             let mut subscribed_tracks = BTreeMap::<_, Vec<_>>::new();
@@ -136,11 +136,13 @@ impl<'a> Draft<'a> {
         scene.ok_or_else(|| InvalidValue::new("name", name, "is not a scene of the session"))
     }
 
-    fn validate_scene_host(&self, host: &str, scene_host: &SceneHost) -> Result {
+    /// Validates `scene_host`, and leaves `bus` absent exactly where it is `program`.
+    fn resolve_scene_host(&self, host: &str, scene_host: &mut SceneHost) -> Result {
         let mut tracks = BTreeSet::new();
-        for (index, subscription) in scene_host.subscriptions.iter().enumerate() {
+        for (index, subscription) in scene_host.subscriptions.iter_mut().enumerate() {
             let nest = |error: InvalidValue| error.nest_in(format_args!("subscriptions[{index}]"));
-            let (_, track) = self.resolve_subscription(host, &subscription.track).map_err(nest)?;
+            let (_, track, bus) = self.resolve_subscription(host, subscription).map_err(nest)?;
+            subscription.bus = bus.omit_default();
             if !tracks.insert(track) {
                 return Err(nest(InvalidValue::new(
                     "track",
@@ -154,6 +156,10 @@ impl<'a> Draft<'a> {
 
     fn validate_layout(&self, layout: &Layout) -> Result {
         validate_range("layout.slots.length", layout.slots.len(), 0..=MAX_SLOTS_PER_LAYOUT)?;
+        if let Some(size) = layout.canvas_size {
+            validate_range("layout.canvas_size.width", size.width, CANVAS_PIXEL_RANGE)?;
+            validate_range("layout.canvas_size.height", size.height, CANVAS_PIXEL_RANGE)?;
+        }
         if let Some(background) = &layout.background {
             validate_color("layout.background", background)?;
         }

@@ -43,6 +43,10 @@ fn invalid_operation_names_index_parameter_and_value() {
         (json!({"op": "unsubscribe", "host": "c", "track": "さくら/mic"}), "has no subscription"),
         (json!({"op": "update_track", "track": "さくら/mic", "bitrate_bps": 0}), "bitrate_bps=0"),
         (
+            json!({"op": "set_input_delay", "track": "さくら/mic", "max_input_delay_ms": 60_001}),
+            "max_input_delay_ms=60001",
+        ),
+        (
             json!({"op": "update_track", "track": "さくら/カメラ", "bitrate_bps": 10,
                 "renditions": [{"name": "low", "bitrate_bps": 10}]}),
             "renditions[0].bitrate_bps=10 must be between 1 and 9",

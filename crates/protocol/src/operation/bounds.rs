@@ -53,6 +53,9 @@ impl SizeValidator {
             | Operation::UpdateHost { host, .. }
             | Operation::LeaveScene { host }
             | Operation::RemoveHost { host } => self.validate_name("host", host),
+            Operation::StartBreak { host } | Operation::EndBreak { host } => {
+                host.iter().try_for_each(|host| self.validate_name("host", host))
+            }
             Operation::AddTrack { track, renditions, .. }
             | Operation::UpdateTrack { track, renditions, .. } => {
                 self.validate_track("track", track)?;
@@ -65,7 +68,12 @@ impl SizeValidator {
                     self.validate_name("name", &entry.name)
                 })
             }
-            Operation::RemoveTrack { track } => self.validate_track("track", track),
+            Operation::StartRecording { host } | Operation::StopRecording { host } => {
+                host.iter().try_for_each(|host| self.validate_name("host", host))
+            }
+            Operation::SetInputDelay { track, .. }
+            | Operation::ConfirmInput { track }
+            | Operation::RemoveTrack { track } => self.validate_track("track", track),
             Operation::Subscribe { host, track, .. } | Operation::Unsubscribe { host, track } => {
                 self.validate_name("host", host)?;
                 self.validate_track("track", track)

@@ -1,10 +1,13 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
 use super::SmallMap;
 
 proptest! {
+    // `PROPTEST_RNG_SEED` selects other inputs.
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(0), ..ProptestConfig::default() })]
     #[test]
     fn operations_match_btree_map(operations in prop::collection::vec((0..6, 0..8_u8), 0..64)) {
         let (mut map, mut expected) = (SmallMap::default(), BTreeMap::new());

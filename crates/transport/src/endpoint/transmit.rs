@@ -35,7 +35,7 @@ impl Endpoint {
     /// Appends the next datagrams for one destination to `buffer`.
     pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let now = self.advance_clock(now);
-        self.pacer.refill_tokens(now, self.context.estimator.get_pacing_rate_bps(now));
+        self.pacer.refill_tokens(now, self.context.uplink.get_pacing_rate_bps(now));
         self.context.padding_schedules.retain(|schedule| now < schedule.ends_at);
         let transmit = self.write_transmit(now, buffer);
         if transmit.is_none() {
@@ -47,7 +47,7 @@ impl Endpoint {
     /// Returns whether another socket of the host may send `ip_bytes` within the uplink limit.
     /// If not, datagrams leave room for them until the next call.
     pub fn reserve_external_bytes(&mut self, ip_bytes: usize) -> bool {
-        self.pacer.refill_tokens(self.now, self.context.estimator.get_pacing_rate_bps(self.now));
+        self.pacer.refill_tokens(self.now, self.context.uplink.get_pacing_rate_bps(self.now));
         self.pacer.reserve_bytes(ip_bytes)
     }
 
@@ -115,7 +115,7 @@ impl Endpoint {
         };
         let link_count =
             if is_blocked(&index) { (0..self.links.len()).filter(is_blocked).count() } else { 0 };
-        compute_blocked_probe_interval(link_count, self.context.config.uplink_limit_bps)
+        compute_blocked_probe_interval(link_count, self.get_peak_uplink_bps())
     }
 
     /// Returns `None` if the selection is outdated: its message expired or its connection closed.
@@ -133,9 +133,12 @@ impl Endpoint {
         if connection.drop_expired(now, context) {
             return None;
         }
-        // Video in heartbeats would overtake the audio of other links.
-        let max_class =
-            if reason == SendReason::Signaling { MessageClass::Audio } else { MessageClass::Video };
+        let max_class = match reason {
+            // Video in heartbeats would overtake the audio of other links.
+            SendReason::Signaling => MessageClass::Audio,
+            SendReason::Message(MessageClass::BestEffort, _) => MessageClass::BestEffort,
+            _ => MessageClass::Video,
+        };
         let (start, destination) = (buffer.len(), connection.address);
         loop {
             connection.start_plaintext(now, &mut context.plaintext);
@@ -156,7 +159,13 @@ impl Endpoint {
             key.encrypt_packet(connection.sent.next_number, &context.plaintext, buffer);
             let datagram_bytes = buffer.len() - offset;
             charge_datagram(&mut self.pacer, &mut context.counters, destination, datagram_bytes);
-            connection.sent.record_packet(now, datagram_bytes, context.counters.sent_ip_bytes);
+            let ip_bytes = compute_ip_bytes(destination, datagram_bytes);
+            connection.sent.record_packet(
+                now,
+                datagram_bytes,
+                ip_bytes,
+                context.counters.sent_ip_bytes,
+            );
             let is_full = datagram_bytes == MAX_DATAGRAM_BYTES;
             connection.black_hole.record_packet(now, is_full, blocked_probe_interval);
 

@@ -1,4 +1,6 @@
-use rand::{RngExt, SeedableRng};
+use anyhow::ensure;
+use rand::RngExt;
+use trackmesh_test_support::assert_failure_rates;
 
 use super::network::Network;
 use super::workload::run_load;
@@ -67,8 +69,9 @@ fn heavy_random_loss_is_no_black_hole() {
 
 fn create_black_hole_host(seed: u64) -> Network {
     let mut network = Network::new(8);
-    (network.rng, network.delay_us) = (SeedableRng::seed_from_u64(seed), 45_000);
-    network.advance_ms(1000 + 7 * seed as i64);
+    network.set_seed(seed);
+    network.delay_us = 45_000;
+    network.advance_ms(1000 + 7 * (seed % 30) as i64);
     send_video(&mut network, &[1], 300);
     network.black_holes.extend((1..8).map(|peer| (0, peer)));
     network
@@ -87,15 +90,17 @@ fn detection_continues_after_the_media_has_left_the_link() {
 
 #[test]
 fn delay_spikes_and_reordering_do_not_stop_the_detection() {
-    for seed in 0..30 {
+    assert_failure_rates(&[20_000], 30, |&spike_us, seed| {
         let mut network = create_black_hole_host(seed);
         network.jitter_us = 2000.0;
         for _ in 0..36 {
-            network.nodes[0].extra_delay_us = if network.rng.random_bool(0.2) { 20_000 } else { 0 };
+            network.nodes[0].extra_delay_us =
+                if network.rng.random_bool(0.2) { spike_us } else { 0 };
             send_video(&mut network, &[1], 30);
         }
-        assert!(is_suspected_by_all_peers(&network), "seed={seed}");
-    }
+        ensure!(is_suspected_by_all_peers(&network));
+        Ok(())
+    });
 }
 
 #[test]
@@ -153,7 +158,7 @@ fn connection_does_not_return_to_the_address_of_a_black_hole() {
 fn black_holes_on_many_links_use_a_small_share_of_a_low_uplink_limit() {
     let mut network = Network::new(14);
     let node = &mut network.nodes[0];
-    node.config.uplink_limit_bps = 800_000;
+    node.config.uplink_limit_bps = Some(800_000);
     node.endpoint = Endpoint::new(node.config.clone(), node.to_local_time(0));
     network.introduce_peers(0);
     network.advance_ms(2000);
@@ -169,6 +174,35 @@ fn black_holes_on_many_links_use_a_small_share_of_a_low_uplink_limit() {
     network.wait_until(3000, |network| {
         (1..14).all(|peer| get_suspicions(network, peer) == [false; 2])
     });
+}
+
+/// Returns the time until node 0 suspects all 10 of its links, once they drop full packets.
+fn measure_detection_ms(uplink_limit_bps: u64) -> i64 {
+    let mut network = Network::new(11);
+    let node = &mut network.nodes[0];
+    node.config.uplink_limit_bps = Some(uplink_limit_bps);
+    node.endpoint = Endpoint::new(node.config.clone(), node.to_local_time(0));
+    network.introduce_peers(0);
+    network.advance_ms(2000);
+    send_video(&mut network, &[1], 300);
+    network.black_holes.extend((1..11).map(|peer| (0, peer)));
+    let mut steps = (1..=100).map(|step| 30 * step);
+    let is_detected = |_: &i64| {
+        send_video(&mut network, &[1], 30);
+        (1..11).all(|peer| network.get_status(0, peer).suspected)
+    };
+    steps.find(is_detected).expect("the black hole is detected within 3 s")
+}
+
+/// A tunnel opens only after this detection.
+#[test]
+#[should_panic(expected = "a low limit delays the detection")]
+fn known_issue_a_black_hole_at_a_low_uplink_limit_freezes_video_for_seconds() {
+    let [low_ms, high_ms] = [800_000, 25_000_000].map(measure_detection_ms);
+    assert!(
+        low_ms <= high_ms + 200,
+        "a low limit delays the detection: low_ms={low_ms} high_ms={high_ms}"
+    );
 }
 
 #[test]

@@ -1,6 +1,7 @@
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use proptest::test_runner::RngSeed;
 
 use super::network::Network;
 use crate::MessageClass;
@@ -22,6 +23,8 @@ fn generate_frame() -> impl Strategy<Value = Vec<u8>> {
 }
 
 proptest! {
+    // `PROPTEST_RNG_SEED` selects other inputs.
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(0), ..ProptestConfig::default() })]
     #[test]
     fn arbitrary_datagrams_are_rejected(datagrams in vec((WIRE_VERSION << 4..WIRE_VERSION << 4 | 5, vec(any::<u8>(), 0..1400)), 8)) {
         let mut network = Network::create_connected(2);

@@ -10,6 +10,7 @@ use trackmesh_protocol::control::Peer;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_test_support::read_first_seed;
 
 use crate::packet::Header;
 use crate::{
@@ -29,6 +30,34 @@ pub struct Datagram {
     pub payload: Vec<u8>,
 }
 
+/// A tail-drop queue in front of a node.
+#[derive(Default)]
+pub struct Downlink {
+    pub capacity_bps: u64,
+    pub queue_us: i64,
+    /// The size of the token bucket, as sending time at `capacity_bps`.
+    pub bucket_us: i64,
+    /// The maximum of a uniform delay behind the queue, which keeps the packet order.
+    pub max_jitter_us: i64,
+    pub loss_probability: f64,
+    pub idle_at_us: i64,
+    pub last_arrival_us: i64,
+}
+
+impl Downlink {
+    /// Returns when the packet arrives, or `None` if it is dropped.
+    fn pass_packet(&mut self, now_us: i64, ip_bytes: usize, rng: &mut ChaCha8Rng) -> Option<i64> {
+        if rng.random_bool(self.loss_probability) || self.idle_at_us - now_us > self.queue_us {
+            return None;
+        }
+        let duration_us = ip_bytes as i64 * 8_000_000 / self.capacity_bps as i64;
+        self.idle_at_us = self.idle_at_us.max(now_us - self.bucket_us) + duration_us;
+        let arrival_us = self.idle_at_us.max(now_us) + rng.random_range(0..=self.max_jitter_us);
+        self.last_arrival_us = self.last_arrival_us.max(arrival_us);
+        Some(self.last_arrival_us)
+    }
+}
+
 pub struct Node {
     pub config: EndpointConfig,
     pub endpoint: Endpoint,
@@ -44,6 +73,9 @@ pub struct Node {
     pub extra_delay_us: i64,
     /// Added to the delay of the datagrams that this node receives.
     pub downlink_delay_us: i64,
+    pub downlink: Option<Downlink>,
+    /// Whether the node sends no padding for its peers, as with a full uplink.
+    pub withholds_padding: bool,
     pub messages: Vec<(i64, InboundMessage)>,
     pub link_events: Vec<(i64, TransportEvent)>,
     pub uplink_idle_at_us: i64,
@@ -57,7 +89,7 @@ impl Node {
             incarnation: Incarnation(1),
             private_key: PrivateKey([index + 1; 32]),
             session: "show".into(),
-            uplink_limit_bps: LIMIT_BPS,
+            uplink_limit_bps: Some(LIMIT_BPS),
             seed: [index; 32],
         };
         let clock_offset_us = (i64::from(index) - 1) * 987_654_321_987;
@@ -73,6 +105,8 @@ impl Node {
             bucket_us: 0,
             extra_delay_us: 0,
             downlink_delay_us: 0,
+            downlink: None,
+            withholds_padding: false,
             messages: Vec::new(),
             link_events: Vec::new(),
             uplink_idle_at_us: 0,
@@ -145,7 +179,7 @@ impl Network {
             drops_handshakes: false,
             delivery_resumes_at_us: 0,
             capture: None,
-            rng: ChaCha8Rng::seed_from_u64(1),
+            rng: ChaCha8Rng::seed_from_u64(1 + read_first_seed()),
             in_flight: BTreeMap::new(),
         };
         (0..node_count).for_each(|index| network.introduce_peers(index));
@@ -159,6 +193,10 @@ impl Network {
             assert_eq!(node.link_events.drain(..).count(), node_count - 1);
         }
         network
+    }
+
+    pub fn set_seed(&mut self, seed: u64) {
+        self.rng = ChaCha8Rng::seed_from_u64(seed);
     }
 
     /// Gives node `index` the current key, incarnation and address of every node.
@@ -240,13 +278,24 @@ impl Network {
     /// Returns the milliseconds until `predicate` holds.
     #[track_caller]
     pub fn wait_until(&mut self, timeout_ms: i64, predicate: impl Fn(&Self) -> bool) -> i64 {
+        let Some(elapsed_ms) = self.try_wait_until(timeout_ms, predicate) else {
+            panic!("predicate is false after timeout_ms={timeout_ms}");
+        };
+        elapsed_ms
+    }
+
+    pub fn try_wait_until(
+        &mut self,
+        timeout_ms: i64,
+        predicate: impl Fn(&Self) -> bool,
+    ) -> Option<i64> {
         for elapsed_ms in 0..=timeout_ms {
             if predicate(self) {
-                return elapsed_ms;
+                return Some(elapsed_ms);
             }
             self.advance_ms(1);
         }
-        panic!("predicate is false after timeout_ms={timeout_ms}");
+        None
     }
 
     /// Empties the router queue of node `index`, which must be the only occupied one.
@@ -282,6 +331,9 @@ impl Network {
         for datagram in node.socket.drain(..) {
             // Tests observe errors through `rejected_datagrams`.
             node.endpoint.handle_datagram(now, datagram.source, &datagram.payload).ok();
+        }
+        if node.withholds_padding {
+            node.endpoint.discard_padding_requests();
         }
         if node.endpoint.poll_timeout() <= now {
             node.endpoint.handle_timeout(now);
@@ -334,6 +386,12 @@ impl Network {
             && (!self.drops_handshakes
                 || matches!(Header::decode(&datagram.payload), Ok((Header::Data { .. }, _))))
             && !self.rng.random_bool(self.loss_probability)
+            && let Some(departure_us) = match &mut self.nodes[receiver].downlink {
+                Some(link) => {
+                    link.pass_packet(departure_us, datagram.payload.len() + 28, &mut self.rng)
+                }
+                None => Some(departure_us),
+            }
         {
             let sample = self.rng.random::<f64>();
             let factor = if self.has_uniform_jitter { 2.0 * sample } else { -(1.0 - sample).ln() };

@@ -4,7 +4,6 @@ use trackmesh_protocol::ids::HostId;
 
 use super::network::{LIMIT_BPS, Network};
 use super::workload::submit_media;
-use crate::downlink::Padding;
 use crate::{MAX_DATAGRAM_BYTES, MAX_MEDIA_MESSAGE_BYTES, MessageClass, OutboundMessage};
 
 /// Returns the most IP bits that node 0 sent in any window of `window_us`.
@@ -33,7 +32,7 @@ fn saturated_uplink_stays_between_98_and_100_percent_of_the_limit() {
     {
         let mut network = Network::new(3);
         (network.step_us, network.capture) = (step_us, Some(Vec::new()));
-        network.nodes[0].config.uplink_limit_bps = limit_bps;
+        network.nodes[0].config.uplink_limit_bps = Some(limit_bps);
         network.nodes[0].capacity_bps = limit_bps;
         network.restart_node(0);
         for _ in 0..200 {
@@ -203,7 +202,7 @@ fn new_video_overtakes_deferred_video() {
     for _ in 0..300 {
         network.send_message(0, 1, MessageClass::Video, vec![0; 1100]);
     }
-    network.nodes[0].endpoint.defer_queued_video();
+    network.nodes[0].endpoint.defer_video_to_peer(HostId(1), |_| true);
     network.send_message(0, 1, MessageClass::Video, vec![1; 1100]);
     network.advance_ms(300);
     let messages = &network.nodes[1].messages;
@@ -213,14 +212,19 @@ fn new_video_overtakes_deferred_video() {
 }
 
 #[test]
-fn peers_share_the_requested_padding_and_then_stop() {
-    let mut network = Network::create_connected(4);
-    let padding = Padding { rate_bps: 6_000_000, duration: Duration::from_millis(120) };
-    network.nodes[0].endpoint.request_padding(padding);
-    network.advance_ms(1000);
-    for index in 1..4 {
-        // 2 Mbps for 120 ms are 30,000 bytes with the headers.
-        let padding_bytes = network.get_counters(index).sent_padding_bytes;
-        assert!((27_000..30_000).contains(&padding_bytes), "padding_bytes={padding_bytes}");
+fn best_effort_messages_wait_for_the_planned_messages_of_all_links() {
+    let mut network = Network::create_connected(3);
+    for _ in 0..100 {
+        network.send_message(0, 1, MessageClass::BestEffort, vec![0; 100]);
+        network.send_message(0, 1, MessageClass::Audio, vec![1; 700]);
+        network.send_message(0, 2, MessageClass::Video, vec![2; 1100]);
     }
+    network.advance_ms(300);
+    let list_arrivals = |index: usize, byte: u8| {
+        let messages = network.nodes[index].messages.iter();
+        Vec::from_iter(messages.filter(|(_, it)| it.body[0] == byte).map(|(time, _)| *time))
+    };
+    let (best_effort, video) = (list_arrivals(1, 0), list_arrivals(2, 2));
+    assert_eq!((best_effort.len(), video.len()), (100, 100));
+    assert!(best_effort[0] >= video[99]);
 }

@@ -1,7 +1,9 @@
 //! Manifests, operations and changes as text.
 
-use trackmesh_protocol::api::{AssumedUplink, History, HistoryEntry, ManifestView, UplinkSource};
-use trackmesh_protocol::manifest::Rendition;
+use trackmesh_protocol::api::{
+    AssumedUplink, ChangeResponse, Degradations, History, HistoryEntry, ManifestView, UplinkSource,
+};
+use trackmesh_protocol::manifest::{Bus, Quality, Rendition, SceneSubscription};
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::Bitrate;
 
@@ -19,12 +21,15 @@ pub(super) fn format_manifest(manifest: &ManifestView) -> String {
             .iter()
             .map(|slot| format!("{}: {}", slot.name, format_scalar(&slot.source)));
         let subscriptions = (manifest.subscriptions.iter().filter(|entry| entry.host == host.host))
-            .map(|entry| format_subscription(&entry.track, entry.priority, entry.standby));
+            .map(|entry| format_subscription(entry.clone().into()));
+        let canvas = host.layout.canvas_size.map(|size| format!("(canvas {size})"));
         [
             host.host.clone(),
-            format_scalar(host.role) + if host.private { ", private" } else { "" },
+            format_scalar(host.role)
+                + if host.private { ", private" } else { "" }
+                + if manifest.hosts_in_break.contains(&host.host) { ", in a break" } else { "" },
             Vec::from_iter(subscriptions).join("\n"),
-            Vec::from_iter(slots).join("\n"),
+            Vec::from_iter(slots.chain(canvas)).join("\n"),
         ]
     });
     let tracks = manifest.tracks.iter().map(|track| {
@@ -47,24 +52,43 @@ pub(super) fn format_manifest(manifest: &ManifestView) -> String {
     text
 }
 
-pub(super) fn format_change(
-    ChangeReport { operations, is_repeat, response }: &ChangeReport,
+pub fn format_change(
+    ChangeReport { operations, is_repeat, is_dry_run, response }: &ChangeReport,
 ) -> String {
-    let text = format_operations(operations);
+    let (text, version) = (format_operations(operations), response.version);
+    let verdict = if response.fits == Some(true) { "fits" } else { "does not fit" };
+    let absent_hosts = format_absent_hosts(response);
     match &response.plan {
-        None if *is_repeat => format!(
-            "An earlier attempt with this idempotency key resulted in version {}. Nothing more was saved.",
-            response.version
+        _ if *is_repeat => format!(
+            "An earlier attempt with this idempotency key resulted in version {version}. Nothing more was saved."
         ),
-        None if operations.is_empty() => text,
-        None => format!("{text}\n\nSaved as version {}.", response.version),
-        Some(plan) => format!(
-            "{text}\n\n{}{}Dry run: the show {} the uplinks. Nothing was saved.",
+        Some(plan) if *is_dry_run => format!(
+            "{text}\n\n{}{}{absent_hosts}Dry run: the show {verdict} the uplinks. Nothing was saved.",
             format_degradations(&plan.degradations),
             format_assumptions(&response.assumed_uplinks),
-            if response.fits == Some(true) { "fits" } else { "does not fit" }
+        ),
+        _ if operations.is_empty() => text,
+        None => format!(
+            "{text}\n\nSaved as version {version}. Its plan is not known yet; see `trackmesh status`."
+        ),
+        Some(plan) if plan.degradations == Degradations::default() => {
+            format!("{text}\n\nSaved as version {version}.")
+        }
+        Some(plan) => format!(
+            "{text}\n\n{}{absent_hosts}Saved as version {version}.",
+            format_degradations(&plan.degradations)
         ),
     }
+}
+
+fn format_absent_hosts(ChangeResponse { absent_hosts, .. }: &ChangeResponse) -> String {
+    if absent_hosts.is_empty() {
+        return String::new();
+    }
+    format!(
+        "Not connected, so their tracks and uplinks are missing: {}.\n",
+        absent_hosts.join(", ")
+    )
 }
 
 fn format_assumptions(uplinks: &[AssumedUplink]) -> String {
@@ -139,22 +163,47 @@ pub(super) fn format_operation(operation: &Operation) -> String {
         Operation::UpdateTrack { track, bitrate_bps, renditions } => {
             format!("set track {track} to {}", format_bitrates(*bitrate_bps, renditions))
         }
+        Operation::SetInputDelay { track, max_input_delay_ms } => {
+            format!("set the max_input_delay of {track} to {max_input_delay_ms} ms")
+        }
+        Operation::StartRecording { host } => {
+            format!("start recording {}", host.as_deref().unwrap_or("all hosts of the show"))
+        }
+        Operation::StopRecording { host } => {
+            format!("stop recording {}", host.as_deref().unwrap_or("all hosts"))
+        }
+        Operation::ConfirmInput { track } => format!("confirm the input of {track}"),
         Operation::RemoveTrack { track } => format!("remove track {track}"),
-        Operation::Subscribe { host, track, priority, standby } => {
-            format!("subscribe {host} to {}", format_subscription(track, *priority, *standby))
+        Operation::Subscribe { host, track, priority, standby, quality, bus } => {
+            let (priority, standby, quality, bus) = (*priority, *standby, *quality, *bus);
+            let entry = SceneSubscription { track: track.clone(), priority, standby, quality, bus };
+            format!("subscribe {host} to {}", format_subscription(entry))
         }
         Operation::Unsubscribe { host, track } => format!("unsubscribe {host} from {track}"),
         Operation::SetLayout { host, .. } => format!("set the layout of {host}"),
         Operation::SetScene { name, .. } => format!("set scene {name}"),
         Operation::RemoveScene { name } => format!("remove scene {name}"),
         Operation::LeaveScene { host } => format!("take {host} off its scene"),
+        Operation::StartBreak { host } => {
+            format!("take the audio of {} off air", host.as_deref().unwrap_or("all hosts"))
+        }
+        Operation::EndBreak { host } => {
+            format!("return the audio of {} to air", host.as_deref().unwrap_or("all hosts"))
+        }
         Operation::TakeScene { name } => format!("take scene {name}"),
     }
 }
 
-fn format_subscription(track: &str, priority: i32, standby: bool) -> String {
+fn format_subscription(entry: SceneSubscription) -> String {
+    let SceneSubscription { track, priority, standby, quality, bus } = entry;
     let priority = if priority == 0 { String::new() } else { format!(", priority {priority}") };
-    format!("{track}{priority}{}", if standby { ", standby" } else { "" })
+    let quality = if quality == Quality::Source { ", source quality" } else { "" };
+    let bus = match bus {
+        None => "",
+        Some(Bus::Program) => ", program bus",
+        Some(Bus::Monitor) => ", monitor bus",
+    };
+    format!("{track}{priority}{quality}{bus}{}", if standby { ", standby" } else { "" })
 }
 
 fn format_bitrates(bitrate_bps: u64, renditions: &[Rendition]) -> String {

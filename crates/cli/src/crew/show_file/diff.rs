@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::bail;
 use clap::Args;
 use trackmesh_protocol::layout::Layout;
-use trackmesh_protocol::manifest::{HostRole, Rendition, Scene, SceneHost, SceneSubscription};
+use trackmesh_protocol::manifest::{
+    Bus, HostRole, Rendition, Scene, SceneHost, SceneSubscription, get_default_input_delay_ms,
+};
 use trackmesh_protocol::operation::Operation;
 
-use super::{ShowFile, ShowHost, ShowSceneHost, Subscriptions};
+use super::{ShowFile, ShowHost, ShowSceneHost, ShowTrack, Subscriptions};
 
 #[derive(Clone, Copy, Default, Args)]
 pub struct DiffOptions {
@@ -92,6 +94,7 @@ impl ShowFile {
                 && !target_host.has_composition(&host.subscriptions, &host.layout)
             {
                 hosts_on_scene.push(name.clone());
+                diff.add_monitor_subscriptions(name, host, target_host);
                 continue;
             }
             diff.set_composition(name, host, target_host);
@@ -102,7 +105,8 @@ impl ShowFile {
         for name in hosts_on_scene.iter().chain(omitted_hosts).filter(|_| !leave_scene) {
             let ShowHost { subscriptions, layout, .. } = &hosts[name];
             let sources = layout.slots.iter().flat_map(|slot| &slot.source);
-            let mut tracks = subscriptions.0.keys().chain(sources);
+            let aired = subscriptions.0.keys().filter(|track| !subscriptions.is_on_monitor(track));
+            let mut tracks = aired.chain(sources);
             if let Some(track) = tracks.find(|track| diff.removed_tracks.contains(*track)) {
                 bail!(
                     "the file removes or replaces track={track:?}, which host={name:?} uses in the \
@@ -115,8 +119,8 @@ impl ShowFile {
         }
         for (name, hosts) in &target.scenes {
             if diff.alters_scene(hosts) || self.scenes.get(name) != Some(hosts) {
-                diff.operations
-                    .push(Operation::SetScene { name: name.clone(), scene: build_scene(hosts) });
+                let scene = build_scene(hosts, [&self.hosts, &target.hosts]);
+                diff.operations.push(Operation::SetScene { name: name.clone(), scene });
             }
         }
         diff.operations.extend(new_relays);
@@ -207,13 +211,37 @@ impl Diff {
                     size: rendition.size,
                 })
                 .collect();
-            self.operations.push(match current.tracks.get(name) {
-                Some(current_track) if current_track == target_track => continue,
-                Some(current_track) if current_track.kind == kind => {
-                    Operation::UpdateTrack { track, bitrate_bps, renditions }
-                }
-                _ => Operation::AddTrack { track, kind, bitrate_bps, renditions },
+            let kept = current.tracks.get(name).filter(|kept| kept.kind == kind);
+            self.operations.extend(match kept {
+                None => Some(Operation::AddTrack { track, kind, bitrate_bps, renditions }),
+                Some(kept) => (kept.bitrate != target_track.bitrate
+                    || kept.renditions != target_track.renditions)
+                    .then_some(Operation::UpdateTrack { track, bitrate_bps, renditions }),
             });
+            let max_input_delay_ms = target_track.get_input_delay_ms();
+            if max_input_delay_ms
+                != kept.map_or_else(get_default_input_delay_ms, ShowTrack::get_input_delay_ms)
+            {
+                let track = format!("{host}/{name}");
+                self.operations.push(Operation::SetInputDelay { track, max_input_delay_ms });
+            }
+        }
+    }
+
+    fn subscribe_host(&mut self, host: &str, subscription: SceneSubscription) {
+        let SceneSubscription { track, priority, standby, quality, bus } = subscription;
+        let host = host.to_owned();
+        self.operations.push(Operation::Subscribe { host, track, priority, standby, quality, bus });
+    }
+
+    /// Gives a host that keeps its scene the new monitor subscriptions, which alter no broadcast.
+    fn add_monitor_subscriptions(&mut self, host: &str, current: &ShowHost, target: &ShowHost) {
+        for (track, subscription) in &target.subscriptions.0 {
+            let is_new =
+                !current.subscriptions.0.contains_key(track) || self.removed_tracks.contains(track);
+            if target.subscriptions.is_on_monitor(track) && is_new {
+                self.subscribe_host(host, subscription.clone());
+            }
         }
     }
 
@@ -227,13 +255,10 @@ impl Diff {
         }
         for (track, subscription) in &target.subscriptions.0 {
             if remaining.get(track) != Some(subscription) {
-                let SceneSubscription { track, priority, standby } = subscription.clone();
-                self.operations.push(Operation::Subscribe {
-                    host: host.to_owned(),
-                    track,
-                    priority,
-                    standby,
-                });
+                self.subscribe_host(
+                    host,
+                    state_bus(subscription, current.subscriptions.is_on_monitor(track)),
+                );
             }
         }
         if current.layout != target.layout || self.alters_layout(&target.layout) {
@@ -245,9 +270,23 @@ impl Diff {
     }
 }
 
-fn build_scene(hosts: &BTreeMap<String, ShowSceneHost>) -> Scene {
+/// In a file, an omitted bus is `program`. The director would keep the current one.
+fn state_bus(subscription: &SceneSubscription, is_on_monitor: bool) -> SceneSubscription {
+    let bus = subscription.bus.or(is_on_monitor.then_some(Bus::Program));
+    SceneSubscription { bus, ..subscription.clone() }
+}
+
+/// `live_hosts` has the hosts before and after the change.
+fn build_scene(
+    hosts: &BTreeMap<String, ShowSceneHost>,
+    live_hosts: [&Option<BTreeMap<String, ShowHost>>; 2],
+) -> Scene {
     let hosts = hosts.iter().map(|(name, host)| {
-        let subscriptions = host.subscriptions.0.values().cloned().collect();
+        let subscriptions =
+            Vec::from_iter(host.subscriptions.0.iter().map(|(track, subscription)| {
+                let mut states = live_hosts.iter().filter_map(|hosts| hosts.as_ref()?.get(name));
+                state_bus(subscription, states.any(|live| live.subscriptions.is_on_monitor(track)))
+            }));
         (name.clone(), SceneHost { subscriptions, layout: host.layout.clone() })
     });
     Scene { hosts: hosts.collect() }

@@ -1,13 +1,21 @@
 //! The TOML show file: a declarative description of a manifest.
 
+mod compaction;
 mod diff;
+mod expansion;
+#[cfg(test)]
+mod group_tests;
+mod groups;
 mod rendition;
+mod shared_layout;
 mod spelling;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -16,19 +24,27 @@ use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::limits::MAX_SHOW_FILE_BYTES;
-use trackmesh_protocol::manifest::{HostRole, Rendition, SceneSubscription, TrackKind};
+use trackmesh_protocol::manifest::{
+    Bus, HostRole, Quality, Rendition, SceneSubscription, TrackKind, get_default_input_delay_ms,
+};
 use trackmesh_protocol::parse_error::describe_data_error;
-use trackmesh_protocol::units::Bitrate;
+use trackmesh_protocol::units::{Bitrate, HumanDuration};
 use trackmesh_support::read_limited_text_file;
 
 pub use self::diff::{DiffOptions, ShowDiff};
 use self::rendition::ShowRendition;
+use self::shared_layout::{LayoutEntry, SharedLayout};
 
 const FORMAT_VERSION: u32 = 1;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A file as it is written. `@NAME` may stand for hosts, and a layout may be a name.
+type WrittenShow = ShowFile<Option<LayoutEntry>>;
+type WrittenHost = ShowHost<Option<LayoutEntry>>;
+
+/// With the default `L`, every host is listed with all that it has.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct ShowFile {
+pub struct ShowFile<L: Default + PartialEq = Layout> {
     /// [`FORMAT_VERSION`] if absent.
     format_version: Option<u32>,
     /// The scene that was current at the export, whose effects `hosts` therefore includes.
@@ -39,16 +55,23 @@ pub struct ShowFile {
     /// Identifies what each of them showed, which can outlast `current_scene`.
     #[serde(default, skip_serializing_if = "is_default")]
     composition_digests: BTreeMap<String, String>,
+    /// Like `groups` and `layouts`, empty after `expand_groups`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    seats: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    groups: BTreeMap<String, Vec<String>>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    layouts: BTreeMap<String, SharedLayout>,
     /// `None` if the file has only scenes.
-    hosts: Option<BTreeMap<String, ShowHost>>,
+    hosts: Option<BTreeMap<String, ShowHost<L>>>,
     /// By scene name, then by host name.
     #[serde(default, skip_serializing_if = "is_default")]
-    scenes: BTreeMap<String, BTreeMap<String, ShowSceneHost>>,
+    scenes: BTreeMap<String, BTreeMap<String, ShowSceneHost<L>>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct ShowHost {
+struct ShowHost<L: Default + PartialEq = Layout> {
     #[serde(deserialize_with = "deserialize_keyword")]
     role: Option<HostRole>,
     private: Option<bool>,
@@ -58,7 +81,7 @@ struct ShowHost {
     tracks: BTreeMap<String, ShowTrack>,
     subscriptions: Subscriptions,
     #[serde(skip_serializing_if = "is_default")]
-    layout: Layout,
+    layout: L,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,14 +92,22 @@ struct ShowTrack {
     bitrate: ShowBitrate,
     #[serde(default, skip_serializing_if = "is_default")]
     renditions: BTreeMap<String, ShowRendition>,
+    max_input_delay: Option<HumanDuration>,
+}
+
+impl ShowTrack {
+    fn get_input_delay_ms(&self) -> u64 {
+        let convert = |delay: HumanDuration| delay.0.as_millis().try_into().unwrap_or(u64::MAX);
+        self.max_input_delay.map_or_else(get_default_input_delay_ms, convert)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct ShowSceneHost {
+struct ShowSceneHost<L: Default + PartialEq = Layout> {
     subscriptions: Subscriptions,
     #[serde(skip_serializing_if = "is_default")]
-    layout: Layout,
+    layout: L,
 }
 
 impl ShowFile {
@@ -101,27 +132,28 @@ impl ShowFile {
             anyhow!("{error}{hint}")
         })?;
         let deserializer = toml::Deserializer::parse(text)?;
-        let mut show: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
-            let offset = error.inner().span().map_or(0, |span| span.start);
-            let line_number = 1 + text[..offset].matches('\n').count();
-            let message = error.inner().message();
-            let description = describe_data_error("the file", &document, error.path(), message);
-            anyhow!("line {line_number}: {description}")
-        })?;
+        let mut show: WrittenShow =
+            serde_path_to_error::deserialize(deserializer).map_err(|error| {
+                let offset = error.inner().span().map_or(0, |span| span.start);
+                let line_number = 1 + text[..offset].matches('\n').count();
+                let message = error.inner().message();
+                let description = describe_data_error("the file", &document, error.path(), message);
+                anyhow!("line {line_number}: {description}")
+            })?;
         ensure!(
             show.hosts.is_some() || !show.scenes.is_empty(),
             "the file has no hosts and no scenes"
         );
         let version = *show.format_version.get_or_insert(FORMAT_VERSION);
         ensure!(version == FORMAT_VERSION, "format_version={version} must be {FORMAT_VERSION}");
-        Ok(show)
+        show.expand_groups()
     }
 }
 
 impl From<ManifestView> for ShowFile {
     fn from(manifest: ManifestView) -> Self {
         let mut hosts = BTreeMap::<String, ShowHost>::new();
-        for view in manifest.hosts {
+        for view in manifest.hosts.into_iter().filter(|view| view.role != HostRole::Monitor) {
             let host = hosts.entry(view.host).or_default();
             host.role = Some(view.role).filter(|role| !is_default(role));
             host.private = view.private.then_some(true);
@@ -135,17 +167,14 @@ impl From<ManifestView> for ShowFile {
                     (name, ShowRendition { bitrate_bps, size })
                 })
                 .collect();
-            let track =
-                ShowTrack { kind: view.kind, bitrate: ShowBitrate(view.bitrate_bps), renditions };
+            let max_input_delay = (view.max_input_delay_ms != get_default_input_delay_ms())
+                .then(|| HumanDuration(Duration::from_millis(view.max_input_delay_ms)));
+            let bitrate = ShowBitrate(view.bitrate_bps);
+            let track = ShowTrack { kind: view.kind, bitrate, renditions, max_input_delay };
             hosts.entry(host.to_owned()).or_default().tracks.insert(name.to_owned(), track);
         }
         for view in manifest.subscriptions {
-            let subscription = SceneSubscription {
-                track: view.track,
-                priority: view.priority,
-                standby: view.standby,
-            };
-            hosts.entry(view.host).or_default().subscriptions.insert(subscription);
+            hosts.entry(view.host.clone()).or_default().subscriptions.insert(view.into());
         }
         let scenes = manifest.scenes.into_iter().map(|(name, scene)| {
             let hosts = scene.hosts.into_iter().map(|(name, host)| {
@@ -161,9 +190,8 @@ impl From<ManifestView> for ShowFile {
             format_version: Some(FORMAT_VERSION),
             current_scene: manifest.current_scene,
             hosts_on_scene: manifest.hosts_on_scene,
-            composition_digests: BTreeMap::new(),
-            hosts: None,
             scenes: scenes.collect(),
+            ..Self::default()
         };
         show.composition_digests = (hosts.iter())
             .filter(|(name, _)| show.hosts_on_scene.contains(name))
@@ -180,21 +208,34 @@ impl ShowHost {
     }
 }
 
-/// By track name. In a file, a list of `"HOST/TRACK"` or `{ track, priority, standby }`.
+/// By track name. In a file, a list of `"HOST/TRACK"` or `{ track, priority, standby, quality, bus }`.
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Subscriptions(BTreeMap<String, SceneSubscription>);
 
 impl Subscriptions {
     /// Returns the replaced subscription.
-    fn insert(&mut self, subscription: SceneSubscription) -> Option<SceneSubscription> {
+    fn insert(&mut self, mut subscription: SceneSubscription) -> Option<SceneSubscription> {
+        subscription.bus = subscription.bus.and_then(Bus::omit_default);
         self.0.insert(subscription.track.clone(), subscription)
+    }
+
+    fn is_on_monitor(&self, track: &str) -> bool {
+        self.0.get(track).is_some_and(|subscription| subscription.bus == Some(Bus::Monitor))
     }
 }
 
 impl Serialize for Subscriptions {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.0.values().map(|subscription| match subscription {
-            SceneSubscription { track, priority: 0, standby: false } => serde_json::json!(track),
+            SceneSubscription {
+                track,
+                priority: 0,
+                standby: false,
+                quality: Quality::Slot,
+                bus: None,
+            } => {
+                serde_json::json!(track)
+            }
             _ => serde_json::json!(subscription),
         }))
     }
@@ -206,7 +247,7 @@ impl<'de> Deserialize<'de> for Subscriptions {
         for element in Vec::<toml::Value>::deserialize(deserializer)? {
             let subscription = match element {
                 toml::Value::String(track) => {
-                    SceneSubscription { track, priority: 0, standby: false }
+                    SceneSubscription { track, ..SceneSubscription::default() }
                 }
                 table => table
                     .try_into()

@@ -1,6 +1,7 @@
 //! A rendition in a show file: a bitrate, or `{ bitrate, size }`.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use trackmesh_protocol::layout::parse_size;
 use trackmesh_protocol::stage::PictureSize;
 
 use super::ShowBitrate;
@@ -37,16 +38,7 @@ impl<'de> Deserialize<'de> for ShowRendition {
             bitrate => bitrate.try_into().map(|bitrate| RenditionTable { bitrate, size: None }),
         };
         let table = table.map_err(|error: toml::de::Error| de::Error::custom(error.message()))?;
-        let size = table.size.map(|text| {
-            parse_size(&text).ok_or_else(|| {
-                de::Error::custom(format!("size={text:?} must be in pixels, such as \"640x360\""))
-            })
-        });
+        let size = table.size.map(|text| parse_size("size", &text).map_err(de::Error::custom));
         Ok(Self { bitrate_bps: table.bitrate.0, size: size.transpose()? })
     }
-}
-
-fn parse_size(text: &str) -> Option<PictureSize> {
-    let (width, height) = text.split_once(['x', 'X', '×'])?;
-    Some(PictureSize { width: width.trim().parse().ok()?, height: height.trim().parse().ok()? })
 }

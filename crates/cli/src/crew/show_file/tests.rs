@@ -15,16 +15,20 @@ layout.slots = [{ name = "full", source = "aoi/main" }]
 subscriptions = ["aoi/extra"]
 "#;
 
-fn export_manifest(manifest: &Manifest) -> ShowFile {
+pub(super) fn export_manifest(manifest: &Manifest) -> ShowFile {
     ManifestView::from(manifest).into()
 }
 
-fn compute_diff(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Vec<Operation>> {
+pub(super) fn compute_diff(
+    manifest: &Manifest,
+    text: &str,
+    prune: bool,
+) -> anyhow::Result<Vec<Operation>> {
     let options = DiffOptions { prune, leave_scene: false };
     Ok(export_manifest(manifest).compute_diff(ShowFile::parse_text(text)?, options)?.operations)
 }
 
-fn apply_text(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Manifest> {
+pub(super) fn apply_text(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Manifest> {
     let operations = compute_diff(manifest, text, prune)?;
     Ok(if operations.is_empty() {
         manifest.clone()
@@ -33,7 +37,7 @@ fn apply_text(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Ma
     })
 }
 
-fn build_manifest(text: &str) -> Manifest {
+pub(super) fn build_manifest(text: &str) -> Manifest {
     apply_text(&Manifest::default(), text, false).unwrap()
 }
 
@@ -50,7 +54,11 @@ fn one_change_turns_any_show_into_any_other() {
             "\"1.5 Mbps\"",
             "\"3 Mbps\", renditions.low = { bitrate = \"1 Mbps\", size = \"640 × 360\" }",
         ),
+        DUET.replace("\"64 kbps\"", "\"64 kbps\", max_input_delay = \"500 ms\""),
         DUET.replace("priority = 1", "standby = true"),
+        DUET.replace("priority = 1", "bus = \"Monitor\""),
+        DUET.replace("priority = 1", "bus = \"program\""),
+        DUET.replace("[\"aoi/extra\"]", "[{ track = \"aoi/extra\", bus = \"monitor\" }]"),
         DUET.replace("main", "camera").replace("solo", "finale"),
         DUET.replace("[\"aoi/main\", ", "["),
         "[hosts.aoi]\nrole = \"relay\"".to_owned(),
@@ -66,9 +74,47 @@ fn one_change_turns_any_show_into_any_other() {
 }
 
 #[test]
+fn a_host_on_a_scene_gets_new_talkback_but_no_voice_leaves_its_program() {
+    let take = [Operation::TakeScene { name: "solo".into() }];
+    let manifest = build_manifest(DUET).apply_operations(&take).unwrap();
+    let text = DUET
+        .replace("priority = 1 }", r#"bus = "monitor" }, { track = "crew/cue", bus = "monitor" }"#)
+        + "[hosts.crew]\ntracks.cue = { kind = \"audio\", bitrate = \"64 kbps\" }";
+    let view = ManifestView::from(&apply_text(&manifest, &text, false).unwrap());
+    let buses = Vec::from_iter(view.subscriptions.iter().map(|entry| (&*entry.track, entry.bus)));
+    assert_eq!(buses, [("aoi/extra", Bus::Program), ("crew/cue", Bus::Monitor)]);
+}
+
+#[test]
+fn no_file_starts_or_ends_a_break() {
+    let on_air = build_manifest(DUET);
+    let in_break = on_air.apply_operations(&[Operation::StartBreak { host: None }]).unwrap();
+    let exported = export_manifest(&in_break).format_text(true).unwrap();
+    assert!(build_manifest(&exported).breaks.is_empty());
+    for prune in [false, true] {
+        assert_eq!(compute_diff(&on_air, &exported, prune).unwrap(), []);
+        assert_eq!(compute_diff(&in_break, DUET, prune).unwrap(), []);
+    }
+}
+
+#[test]
+fn talkback_to_a_group_leaves_its_own_member_on_air() {
+    let text = r#"
+        groups.cast = ["aoi", "mc"]
+        [hosts."@cast"]
+        tracks.voice = { kind = "audio", bitrate = "64 kbps" }
+        subscriptions = [{ track = "mc/voice", bus = "monitor" }]
+    "#;
+    let manifest = build_manifest(text);
+    let track = &manifest.tracks[&manifest.find_track("mc/voice").unwrap()];
+    let buses = ["aoi", "mc"].map(|name| manifest.find_bus(track, manifest.find_host(name)?));
+    assert_eq!(buses, [Some(Bus::Monitor), Some(Bus::Program)]);
+}
+
+#[test]
 fn an_exported_manifest_has_no_diff() {
     let manifest = build_manifest(EXAMPLE);
-    let text = toml::to_string(&export_manifest(&manifest)).unwrap();
+    let text = export_manifest(&manifest).format_text(true).unwrap();
     assert_eq!(compute_diff(&manifest, &text, true).unwrap(), []);
 }
 
@@ -111,7 +157,7 @@ fn taken_scenes_stay_on_air_unless_the_file_or_the_user_knows_of_them() {
     let operations = compute_diff(&manifest, &text.replace("64 kbps", "96 kbps"), true).unwrap();
     assert!(matches!(operations[..], [Operation::UpdateTrack { .. }]), "{operations:?}");
 
-    let exported = toml::to_string(&export_manifest(&manifest)).unwrap();
+    let exported = export_manifest(&manifest).format_text(true).unwrap();
     let edited = exported.replacen("[\"aoi/extra\"]", "[\"aoi/extra\", \"aoi/main\"]", 1);
     let operations = compute_diff(&manifest, &edited, true).unwrap();
     assert!(matches!(operations[..], [Operation::Subscribe { .. }]), "{operations:?}");
@@ -176,7 +222,7 @@ fn an_export_changes_a_host_only_while_it_shows_the_scene_of_that_export() {
         manifest.apply_operations(&serde_json::from_value::<Vec<_>>(operations).unwrap()).unwrap()
     };
     let intro = take_removed_scene(&build_manifest(DUET), "aoi/main");
-    let exported = toml::to_string(&export_manifest(&intro)).unwrap();
+    let exported = export_manifest(&intro).format_text(true).unwrap();
     let edited = exported.replace("subscriptions = [\"aoi/main\"]", "subscriptions = []");
     assert_eq!(compute_diff(&intro, &edited, false).unwrap().len(), 1);
 
@@ -190,7 +236,7 @@ fn an_export_changes_a_host_after_a_scene_was_taken_for_another_host() {
         manifest.apply_operations(&[Operation::TakeScene { name: name.into() }]).unwrap()
     };
     let solo = take_scene(&build_manifest(&format!("{DUET}[scenes.second.aoi]")), "solo");
-    let exported = toml::to_string(&export_manifest(&solo)).unwrap();
+    let exported = export_manifest(&solo).format_text(true).unwrap();
     let edited = exported.replacen("[\"aoi/extra\"]", "[\"aoi/extra\", \"aoi/main\"]", 1);
 
     let operations = compute_diff(&take_scene(&solo, "second"), &edited, false).unwrap();

@@ -46,6 +46,26 @@ fn start_group(replica: &mut Replica, start_id: u32) {
 }
 
 fn restore_backup(replica: &mut Replica, backup: &DirectorState, start_id: u32) {
+    restore_without_confirmation(replica, backup, start_id);
+    replica.apply_action(Action::ConfirmRestore).unwrap();
+}
+
+/// Connects again after the confirmation, which must be due.
+fn reveal_loss(replica: &mut Replica, hello: &Hello) -> Result<crate::HostConnection, Rejection> {
+    assert_is_suspended(replica, hello);
+    replica.apply_action(Action::ConfirmRestore).unwrap();
+    replica.connect_host(hello)
+}
+
+fn assert_is_suspended(replica: &mut Replica, hello: &Hello) {
+    let rejection = replica.connect_host(hello).err();
+    assert!(
+        matches!(&rejection, Some(Rejection::Unavailable(reason)) if reason.contains("confirm-restore")),
+        "rejection={rejection:?}"
+    );
+}
+
+fn restore_without_confirmation(replica: &mut Replica, backup: &DirectorState, start_id: u32) {
     replica.state = backup.clone();
     replica.state.mark_restored();
     start_group(replica, start_id);
@@ -111,7 +131,7 @@ fn a_running_host_reveals_a_rollback_however_far_the_new_history_has_advanced() 
         replica.state = backup;
         (0..new_step_count).for_each(|_| _ = advance_counters(&mut replica));
         let version = replica.get_session().manifest.version;
-        assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+        assert_eq!(reveal_loss(&mut replica, &resume).err(), Some(Rejection::Expired));
         assert!(replica.get_session().manifest.version > version.max(lost.0));
         assert_all_exceed(advance_counters(&mut replica), lost);
     }
@@ -217,9 +237,13 @@ fn a_running_host_moves_all_counters_and_the_clock_of_a_group_that_started_with_
         }
         start_group(&mut replica, 1);
         if is_resume {
-            assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+            assert_is_suspended(&mut replica, &resume);
         }
-        replica.connect_host(&rejoin).unwrap();
+        // A restore refuses a join before it reads the evidence, which then suspends it again.
+        if is_restore && !is_resume {
+            replica.apply_action(Action::ConfirmRestore).unwrap();
+        }
+        reveal_loss(&mut replica, &rejoin).unwrap();
         assert!(replica.get_session().manifest.version > lost.0);
         assert!(replica.state.get_clock_floor() >= lost_timestamp);
         assert_all_exceed(advance_counters(&mut replica), lost);
@@ -233,7 +257,7 @@ fn a_host_reveals_a_rollback_whose_new_history_has_earlier_timestamps() {
     (replica.state, replica.timestamp.0) = (backup, 0);
     start_group(&mut replica, 1);
     (0..100).for_each(|_| replica.change_manifest(create_subscribe_operations()));
-    assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+    assert_eq!(reveal_loss(&mut replica, &resume).err(), Some(Rejection::Expired));
 }
 
 #[test]
@@ -313,7 +337,7 @@ fn an_epoch_discards_the_pending_edits_of_the_lost_history_and_no_others() {
         }
         start_group(&mut replica, 1);
         let new_id = replica.submit_edit(None, "h0/audio", EditOperation::Mute).unwrap().id;
-        assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+        assert_eq!(reveal_loss(&mut replica, &resume).err(), Some(Rejection::Expired));
         let edits = &replica.get_session().edits;
         assert!(edits.get(lost_id).is_none() && edits.get(new_id).is_some());
         assert_eq!(list_video_edits(&replica), [blank]);
@@ -406,7 +430,7 @@ fn an_edit_is_refused_if_its_target_passed_while_its_publisher_was_on_the_lost_h
         replica.timestamp.0 += wait_s * SECOND_US;
         edit.id
     });
-    replica.connect_host(&rejoin).unwrap();
+    reveal_loss(&mut replica, &rejoin).unwrap();
     let verdicts = ids.map(|id| replica.get_session().edits.get(id).unwrap().edit.verdict);
     assert!(matches!(verdicts, [Verdict::Refused(_), Verdict::Pending]), "{verdicts:?}");
 }
@@ -422,32 +446,6 @@ fn a_running_host_stays_private_after_the_restore_of_a_backup_in_which_it_is_pub
     replica.connect_host(&rejoin).unwrap();
     let messages = format!("{:?}", replica.drain_messages(&mut performer));
     assert!(messages.contains("PeerChanged") && !messages.contains("127.0.0.1:1"), "{messages}");
-}
-
-#[test]
-fn hosts_that_may_have_joined_after_the_backup_are_exposed_if_a_spare_replaces_their_publisher() {
-    for is_spare in [true, false] {
-        let mut replica = Replica::new(2);
-        let backup = replica.state.clone();
-        start_group(&mut replica, 2);
-        replica.connect_host(&create_join(0, 2)).unwrap();
-        let rejoin = create_rejoin(&replica, RetainedEdits::default());
-        replica.timestamp.0 += SECOND_US;
-        restore_backup(&mut replica, &backup, 1);
-        if is_spare {
-            replica.invite_host(0);
-        }
-        let hello = if is_spare { create_join(0, 1) } else { rejoin };
-        let publisher = replica.connect_host(&hello).unwrap();
-        replica.timestamp.0 += 600 * SECOND_US;
-        replica.change_manifest(create_subscribe_operations());
-        let exposures = replica.get_session().list_exposures(
-            publisher.host,
-            publisher.incarnation,
-            replica.timestamp,
-        );
-        assert_eq!(exposures.iter().any(|exposure| &*exposure.name == "h1"), is_spare);
-    }
 }
 
 #[test]
@@ -478,7 +476,8 @@ fn a_second_epoch_keeps_the_retained_blank_of_a_lost_track() {
 
 #[test]
 fn a_reinstated_indeterminate_edit_names_the_hosts_that_may_lack_it() {
-    let (mut replica, backup, _) = create_replica_with_backup();
+    let (mut replica, ..) = create_replica_with_backup();
+    let backup = replica.state.clone();
     let mut blank = accept_blank(&mut replica);
     blank.verdict = Verdict::Indeterminate { target: blank.target.unwrap() };
     let rejoin = create_rejoin(&replica, RetainedEdits { edits: vec![blank], omitted: None });
@@ -494,26 +493,6 @@ fn is_subscriber_exposed(replica: &Replica) -> bool {
     target.0 += 60 * SECOND_US;
     let exposures = session.list_exposures(publisher, Incarnation(u32::MAX), target);
     exposures.iter().any(|exposure| &*exposure.name == "h1")
-}
-
-#[test]
-fn the_join_of_a_new_process_does_not_show_that_a_publisher_of_the_lost_history_has_stopped() {
-    for is_new_process in [false, true] {
-        let mut replica = Replica::new(2);
-        let backup = replica.state.clone();
-        start_group(&mut replica, 1);
-        replica.connect_host(&create_join(0, 1)).unwrap();
-        let rejoin = create_rejoin(&replica, RetainedEdits::default());
-        replica.timestamp.0 += SECOND_US;
-        restore_backup(&mut replica, &backup, 2);
-        replica.connect_host(&if is_new_process { create_join(0, 2) } else { rejoin }).unwrap();
-        assert_eq!(is_subscriber_exposed(&replica), is_new_process);
-        replica.connect_host(&create_join(1, 1)).unwrap();
-        assert_eq!(is_subscriber_exposed(&replica), is_new_process);
-        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h1".into() };
-        replica.apply_action(action).unwrap();
-        assert!(!is_subscriber_exposed(&replica));
-    }
 }
 
 #[test]
@@ -613,7 +592,7 @@ fn roll_back_to_pending_clear() -> (Replica, Edit) {
         Action::SettleEdit { session: SESSION_ID, edit: clear.id, verdict, witnesses: vec![] };
     replica.apply_action(settlement).unwrap();
     replica.timestamp.0 += 5 * SECOND_US;
-    replica.connect_host(&rejoin).unwrap();
+    reveal_loss(&mut replica, &rejoin).unwrap();
     (replica, clear)
 }
 
@@ -663,7 +642,7 @@ fn a_clear_that_was_settled_before_the_lost_commands_survives_a_late_rejoin() {
         }
         start_group(&mut replica, 2);
         replica.timestamp.0 += 5 * SECOND_US;
-        replica.connect_host(&rejoin).unwrap();
+        reveal_loss(&mut replica, &rejoin).unwrap();
         let expected = [blank, Edit { verdict, ..clear }];
         assert_eq!(
             list_video_edits(&replica),
@@ -691,23 +670,9 @@ fn a_clear_that_was_settled_after_a_rollback_without_a_start_is_dropped_after_th
         replica.apply_action(settlement).unwrap();
         replica.rules_version = crate::RulesVersion::CURRENT;
         start_group(&mut replica, 1);
-        replica.connect_host(&rejoin).unwrap();
+        reveal_loss(&mut replica, &rejoin).unwrap();
         assert_eq!(list_video_edits(&replica), [blank], "rules_version={rules_version:?}");
     }
-}
-
-#[test]
-fn a_spare_with_a_copied_key_does_not_end_the_exposure_of_a_subscriber_of_the_lost_history() {
-    let mut replica = Replica::new(2);
-    let backup = replica.state.clone();
-    (0..2).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());
-    restore_backup(&mut replica, &backup, 1);
-    for mut spare in [create_join(0, 2), create_join(1, 2)] {
-        let HelloIntent::Join { instance, .. } = &mut spare.intent else { unreachable!() };
-        instance.0 += 1;
-        replica.connect_host(&spare).unwrap();
-    }
-    assert!(is_subscriber_exposed(&replica));
 }
 
 /// Restores a backup while host 0 has a blank on `track`. Its other tracks are `unedited_tracks`.
@@ -746,36 +711,6 @@ fn a_retained_blank_waits_while_its_track_has_another_kind() {
 }
 
 #[test]
-fn a_spare_that_joins_again_after_a_restore_keeps_the_fence_of_the_process_that_it_replaced() {
-    for (is_spare, is_join_lost) in [(true, true), (false, true), (true, false)] {
-        let mut replica = Replica::new(2);
-        start_group(&mut replica, 1);
-        let mut backup = replica.state.clone();
-        (0..2).for_each(|index| _ = replica.connect_host(&create_join(index, 1)).unwrap());
-        let (mut join, id) = (create_join(0, 2), InstanceId(is_spare.into()));
-        let HelloIntent::Join { instance, .. } = &mut join.intent else { unreachable!() };
-        *instance = id;
-        let mut connection = replica.connect_host(&join).unwrap();
-        let messages = replica.drain_messages(&mut connection);
-        let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
-        let mut rejoin = create_rejoin(&replica, RetainedEdits::default());
-        rejoin.intent = HelloIntent::Join { nonce: 3, instance: id, addresses: vec![] };
-        rejoin.retained.as_mut().unwrap().has_running_predecessor =
-            snapshot.has_running_predecessor;
-        if !is_join_lost {
-            let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
-            replica.apply_action(action).unwrap();
-            backup = replica.state.clone();
-        }
-        replica.timestamp.0 += SECOND_US;
-        restore_backup(&mut replica, &backup, 2);
-        replica.connect_host(&rejoin).unwrap();
-        let expected = is_spare && is_join_lost;
-        assert_eq!(is_subscriber_exposed(&replica), expected, "is_spare={is_spare}");
-    }
-}
-
-#[test]
 fn a_retained_blank_returns_with_its_track_in_another_spelling() {
     let mut replica = restore_with_blank("\u{30b2}", &["audio", "video"]);
     let track = "h0/\u{30b1}\u{3099}";
@@ -784,21 +719,6 @@ fn a_retained_blank_returns_with_its_track_in_another_spelling() {
     );
     let session = replica.get_session();
     assert_eq!(session.edits.list_active(session.manifest.find_track(track).unwrap()).count(), 1);
-}
-
-#[test]
-fn a_restart_after_a_restore_does_not_show_that_no_spare_has_joined_in_the_lost_history() {
-    for is_restart in [false, true] {
-        let (mut replica, backup, _) = create_replica_with_backup();
-        let rejoin = create_rejoin(&replica, RetainedEdits::default());
-        restore_backup(&mut replica, &backup, 1);
-        replica.connect_host(&if is_restart { create_join(0, 2) } else { rejoin }).unwrap();
-        replica.connect_host(&create_join(0, 3)).unwrap();
-        assert_eq!(is_subscriber_exposed(&replica), is_restart);
-        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
-        replica.apply_action(action).unwrap();
-        assert!(!is_subscriber_exposed(&replica));
-    }
 }
 
 #[test]
@@ -813,20 +733,6 @@ fn a_join_with_a_new_invitation_does_not_end_a_process_of_an_earlier_release() {
         replica.connect_host(&create_join(0, 2)).unwrap();
         assert_eq!(is_subscriber_exposed(&replica), has_new_invitation);
     }
-}
-
-#[test]
-fn a_host_without_an_invitation_in_the_backup_may_have_joined_in_the_lost_history() {
-    let mut replica = Replica::new(2);
-    for host in ["h0", "h1"] {
-        let action = Action::RevokeInvitation { session: SESSION_NAME.into(), host: host.into() };
-        replica.apply_action(action).unwrap();
-    }
-    let backup = replica.state.clone();
-    restore_backup(&mut replica, &backup, 1);
-    replica.invite_host(0);
-    replica.connect_host(&create_join(0, 1)).unwrap();
-    assert!(is_subscriber_exposed(&replica));
 }
 
 /// Adds `h0` with a track and `h1`, and joins both from `instance`.
@@ -848,111 +754,160 @@ fn set_instance(mut join: Hello, id: u64) -> Hello {
     join
 }
 
-#[test]
-fn a_host_that_the_backup_lacks_may_have_joined_in_the_lost_history() {
-    let mut replica = Replica::new(0);
-    let backup = replica.state.clone();
-    add_joined_hosts(&mut replica, 0);
-    assert!(!is_subscriber_exposed(&replica));
-    restore_backup(&mut replica, &backup, 1);
-    add_joined_hosts(&mut replica, 1);
-    assert!(is_subscriber_exposed(&replica), "the process of the lost history is unknown");
-    let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
-    replica.apply_action(action).unwrap();
-    assert!(!is_subscriber_exposed(&replica));
-
-    // The confirmation holds for the name.
-    let removals = ["h0", "h1"].map(|host| json!({"op": "remove_host", "host": host}));
-    replica.change_manifest(json!(removals));
-    add_joined_hosts(&mut replica, 1);
-    assert!(!is_subscriber_exposed(&replica));
+fn is_publisher_exposed(replica: &Replica) -> bool {
+    let session = replica.get_session();
+    let target = SessionTimestamp(replica.timestamp.0 + 60 * SECOND_US);
+    !session
+        .list_exposures(session.manifest.find_host("h0").unwrap(), Incarnation(u32::MAX), target)
+        .is_empty()
 }
 
 #[test]
-fn a_later_state_gives_a_restore_the_processes_of_a_session_that_the_backup_lacks() {
-    for (instance, is_exposed) in [(0, false), (1, true)] {
+fn no_edit_is_accepted_until_a_restore_is_confirmed_whatever_it_has_lost() {
+    for (has_session, restore_count) in [(true, 1), (false, 1), (true, 2), (false, 2)] {
         let mut replica = Replica::new(0);
-        add_joined_hosts(&mut replica, 0);
-        let mut backup = DirectorState::default();
-        backup.replace_credentials(&replica.state).unwrap();
-        restore_backup(&mut replica, &backup, 1);
-        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
-        add_joined_hosts(&mut replica, instance);
-        assert_eq!(is_subscriber_exposed(&replica), is_exposed);
-    }
-}
-
-#[test]
-fn a_later_state_gives_a_restore_the_spare_of_a_process_that_returns_first() {
-    for (instance, is_exposed) in [(0, false), (1, true)] {
-        let (mut replica, mut backup, _) = create_replica_with_backup();
-        let rejoin = create_rejoin(&replica, RetainedEdits::default());
-        replica.connect_host(&set_instance(create_join(0, 2), instance)).unwrap();
-        backup.replace_credentials(&replica.state).unwrap();
-        restore_backup(&mut replica, &backup, 1);
-        replica.connect_host(&rejoin).unwrap();
-        assert_eq!(is_subscriber_exposed(&replica), is_exposed);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the process of the lost history is unknown")]
-fn known_issue_a_session_that_no_surviving_state_has_starts_without_fences() {
-    let mut replica = Replica::new(0);
-    add_joined_hosts(&mut replica, 0);
-    restore_backup(&mut replica, &DirectorState::default(), 1);
-    replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
-    add_joined_hosts(&mut replica, 1);
-    assert!(is_subscriber_exposed(&replica), "the process of the lost history is unknown");
-}
-
-#[test]
-fn a_restored_session_that_is_created_again_still_assumes_the_processes_of_the_lost_history() {
-    let mut replica = Replica::new(0);
-    let backup = replica.state.clone();
-    add_joined_hosts(&mut replica, 0);
-    restore_backup(&mut replica, &backup, 1);
-    replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
-    start_group(&mut replica, 2);
-    replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
-    add_joined_hosts(&mut replica, 1);
-    assert!(is_subscriber_exposed(&replica));
-}
-
-#[test]
-fn a_later_state_tells_a_second_restore_that_a_session_has_lost_commands() {
-    for is_deleted in [false, true] {
-        let mut replica = Replica::new(0);
-        let backup = replica.state.clone();
-        add_joined_hosts(&mut replica, 0);
-        restore_backup(&mut replica, &backup, 1);
-        if is_deleted {
-            replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
+        let backup = if has_session { replica.state.clone() } else { DirectorState::default() };
+        for instance in 0..restore_count {
+            replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).ok();
+            add_joined_hosts(&mut replica, instance);
+            replica.apply_action(Action::ConfirmRestore).unwrap();
+            restore_without_confirmation(&mut replica, &backup, 1);
         }
-        let mut backup = DirectorState::default();
-        backup.replace_credentials(&replica.state).unwrap();
-        restore_backup(&mut replica, &backup, 2);
-        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
-        add_joined_hosts(&mut replica, 1);
-        assert!(is_subscriber_exposed(&replica), "is_deleted={is_deleted}");
+        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).ok();
+        add_joined_hosts(&mut replica, restore_count);
+        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+        replica.apply_action(action).unwrap();
+        start_group(&mut replica, 2);
+        assert!(is_publisher_exposed(&replica), "has_session={has_session}");
+        replica.apply_action(Action::ConfirmRestore).unwrap();
+        assert!(!is_publisher_exposed(&replica), "has_session={has_session}");
     }
 }
 
 #[test]
-fn a_confirmation_in_a_deleted_session_does_not_cover_the_commands_that_a_later_restore_loses() {
-    let mut replica = Replica::new(2);
-    let backup = replica.state.clone();
-    restore_backup(&mut replica, &backup, 1);
-    for host in ["h0", "h1"] {
-        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into() };
-        replica.apply_action(action).unwrap();
+fn a_restore_or_a_revealed_rollback_suspends_exactly_the_earlier_credentials() {
+    for is_restore in [true, false] {
+        let create_token = |replica: &mut Replica, name: &str| {
+            let hash = Secret(name.into()).compute_hash();
+            let token = CrewToken { name: name.into(), role: Role::Administrator };
+            replica.apply_action(Action::CreateToken { hash, token }).unwrap();
+            Some(hash)
+        };
+        let (mut replica, ..) = create_replica_with_backup();
+        let (earlier_hash, backup) = (create_token(&mut replica, "earlier"), replica.state.clone());
+        let mut connection = replica.connect_host(&replica.create_resume(1)).unwrap();
+        replica.drain_messages(&mut connection);
+        replica.change_manifest(create_subscribe_operations());
+        let resume = replica.create_resume(0);
+        replica.state = backup.clone();
+        if is_restore {
+            restore_without_confirmation(&mut replica, &backup, 1);
+        }
+        for hello in [&resume, &create_join(0, 2), &create_join(1, 2)] {
+            assert_is_suspended(&mut replica, hello);
+        }
+        let messages = replica.drain_messages(&mut connection);
+        assert!(matches!(messages[..], [DirectorMessage::Rejected(Rejection::Unavailable(_))]));
+        let later_hash = create_token(&mut replica, "later");
+        let results = [earlier_hash, later_hash].map(|hash| replica.state.check_token(hash));
+        assert_eq!(results, [Err(crate::CommandError::RestoreUnconfirmed), Ok(())]);
+        assert_eq!(replica.state.list_suspended_hosts(replica.get_session()), ["h0", "h1"]);
+
+        replica.apply_action(Action::ConfirmRestore).unwrap();
+        assert_eq!(replica.state.check_token(earlier_hash), Ok(()));
+        assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
     }
-    replica.apply_action(Action::EndSession { session: SESSION_NAME.into() }).unwrap();
-    let backup = replica.state.clone();
-    for instance in 0..2 {
-        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
-        add_joined_hosts(&mut replica, instance);
-        assert_eq!(is_subscriber_exposed(&replica), instance == 1);
-        restore_backup(&mut replica, &backup, 2);
+}
+
+#[test]
+fn one_confirmation_covers_a_loss_that_a_later_host_reveals() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let resume = replica.create_resume(0);
+    replica.timestamp.0 += SECOND_US;
+    // Another session has revealed the rollback.
+    replica.state = backup;
+    replica.state.suspend_credentials();
+    replica.apply_action(Action::ConfirmRestore).unwrap();
+    assert_eq!(replica.connect_host(&resume).err(), Some(Rejection::Expired));
+    assert!(!replica.state.is_restore_unconfirmed());
+}
+
+#[test]
+fn a_rollback_to_an_unconfirmed_state_suspends_its_later_tokens_too() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    let earlier_resume = replica.create_resume(0);
+    replica.timestamp.0 += SECOND_US;
+    restore_without_confirmation(&mut replica, &backup, 1);
+    let hash = Secret("later".into()).compute_hash();
+    let token = CrewToken { name: "later".into(), role: Role::Administrator };
+    replica.apply_action(Action::CreateToken { hash, token }).unwrap();
+    assert_is_suspended(&mut replica, &earlier_resume);
+    assert_eq!(replica.state.check_token(Some(hash)), Ok(()));
+
+    let image = replica.state.clone();
+    replica.timestamp.0 += SECOND_US;
+    reveal_loss(&mut replica, &create_join(0, 2)).unwrap();
+    replica.apply_action(Action::RevokeToken { name: "later".into() }).unwrap();
+    let resume = replica.create_resume(0);
+    replica.state = image;
+    assert_is_suspended(&mut replica, &resume);
+    assert_eq!(replica.state.check_token(Some(hash)), Err(crate::CommandError::RestoreUnconfirmed));
+}
+
+#[test]
+fn a_host_reveals_a_rollback_that_loses_only_a_revocation() {
+    let hash = Secret("revoked".into()).compute_hash();
+    let invite_guest = |hash| Action::CreateInvitation {
+        session: SESSION_NAME.into(),
+        host: "guest".into(),
+        hash,
+        expires_at: SessionTimestamp(u64::MAX),
+    };
+    let create_token =
+        |role| Action::CreateToken { hash, token: CrewToken { name: "revoked".into(), role } };
+    let create_crew_token = || create_token(Role::Crew { session: "other".into() });
+    let revoke_token = || Action::RevokeToken { name: "revoked".into() };
+    let revoke_invitation =
+        Action::RevokeInvitation { session: SESSION_NAME.into(), host: "guest".into() };
+    for (creation, revocation) in [
+        (create_token(Role::Administrator), revoke_token()),
+        (create_crew_token(), revoke_token()),
+        (create_crew_token(), Action::EndSession { session: "other".into() }),
+        (invite_guest(hash), revoke_invitation),
+        (invite_guest(hash), invite_guest(Secret("later".into()).compute_hash())),
+    ] {
+        let (mut replica, ..) = create_replica_with_backup();
+        replica.apply_action(Action::CreateSession { session: "other".into() }).unwrap();
+        replica.change_manifest(json!([{"op": "add_host", "host": "guest"}]));
+        replica.apply_action(creation).unwrap();
+        let mut connection = replica.connect_host(&replica.create_resume(0)).unwrap();
+        replica.drain_messages(&mut connection);
+        let image = replica.state.clone();
+        replica.apply_action(revocation.clone()).unwrap();
+        let messages = replica.drain_messages(&mut connection);
+        assert!(
+            matches!(messages[..], [DirectorMessage::Update { revision, .. }]
+                if revision == replica.get_session().revision),
+            "revocation={revocation:?} messages={messages:?}"
+        );
+        let resume = replica.create_resume(0);
+        replica.state = image;
+        start_group(&mut replica, 1);
+        assert_is_suspended(&mut replica, &resume);
+        assert!(replica.state.is_suspended(&hash), "revocation={revocation:?}");
     }
+}
+
+#[test]
+fn a_blank_of_a_suspended_publisher_is_in_force_when_that_joins() {
+    let (mut replica, backup, _) = create_replica_with_backup();
+    restore_without_confirmation(&mut replica, &backup, 1);
+    let blank = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    assert_eq!(blank.verdict, Verdict::Indeterminate { target: blank.target.unwrap() });
+    assert_eq!(replica.get_session().edits.get(blank.id).unwrap().exposed_hosts, ["h0"]);
+    let mut connection = reveal_loss(&mut replica, &create_join(0, 2)).unwrap();
+    let messages = replica.drain_messages(&mut connection);
+    assert!(
+        matches!(&messages[1], DirectorMessage::Snapshot(snapshot) if snapshot.edits == [blank])
+    );
 }

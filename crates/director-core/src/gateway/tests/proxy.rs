@@ -213,3 +213,29 @@ fn known_issue_a_new_connection_omits_the_snapshot_for_an_added_track() {
     assert!(has_snapshot(&mut connection));
     assert!(has_snapshot(&mut new_connection), "the new connection sends no snapshot");
 }
+
+#[test]
+fn a_subscriber_that_is_down_gets_the_key_of_a_publisher_that_joins_meanwhile() {
+    use crate::{MemberChange, MemberStatus, MemberUpdate};
+
+    let mut replica = Replica::new(3);
+    replica.connect_host(&create_join(0, 1)).unwrap();
+    let mut connection = replica.connect_host(&create_join(1, 1)).unwrap();
+    replica.change_manifest(json!([
+        {"op": "add_track", "track": "h2/screen", "kind": "video", "bitrate_bps": 500_000},
+        {"op": "subscribe", "host": "h0", "track": "h2/screen"},
+    ]));
+    let (host, incarnation) = (HostId(0), Incarnation(1));
+    let change = MemberChange::Status(MemberStatus::Down);
+    let updates = vec![MemberUpdate { host, incarnation, change }];
+    replica.apply_action(Action::UpdateMembers { session: SESSION_ID, updates }).unwrap();
+    replica.drain_messages(&mut connection);
+    replica.timestamp.0 += SECOND_US;
+    let publisher = create_join(2, 1);
+    replica.connect_host(&publisher).unwrap();
+    let renewal = replica.drain_messages(&mut connection).iter().find_map(|message| {
+        let DirectorMessage::Renewal(envelope) = message else { return None };
+        derive_keys(0, 0, 1).renewals.open_envelope::<Renewal>(envelope)
+    });
+    assert_eq!(renewal.unwrap().public_keys.get(&HostId(2)), Some(&publisher.public_key));
+}

@@ -166,18 +166,17 @@ fn indeterminate_next_frame_edit_starts_no_later_than_its_publisher_may_have_app
 }
 
 #[test]
-fn indeterminate_next_frame_clear_starts_a_deadline_after_a_simultaneous_blank() {
+fn indeterminate_next_frame_clear_starts_at_its_request() {
     let (mut cluster, _) = create_cluster_with_edit();
     cluster.advance_ms(1500);
     cluster.crash_host(0);
     cluster.advance_ms(1000);
-    for operation in [EditOperation::Blank, EditOperation::Clear { edit_id: EDIT_ID }] {
-        cluster.replica.submit_edit_at(None, "h0/video", operation, EditTarget::NextFrame).unwrap();
-    }
+    let (target, operation) =
+        (cluster.replica.timestamp, EditOperation::Clear { edit_id: EDIT_ID });
+    cluster.replica.submit_edit_at(None, "h0/video", operation, EditTarget::NextFrame).unwrap();
     cluster.advance_ms(8000);
-    let records = cluster.replica.get_session().edits.list_records().skip(1);
-    let targets = Vec::from_iter(records.map(|it| it.edit.verdict.effective_target().unwrap().0));
-    assert_eq!(targets[1] - targets[0], 400_000, "targets={targets:?}");
+    let clear = cluster.replica.get_session().edits.list_records().last().unwrap();
+    assert_eq!(clear.edit.verdict, Verdict::Indeterminate { target });
 }
 
 #[test]

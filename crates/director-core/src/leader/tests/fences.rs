@@ -7,7 +7,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 use super::*;
 
 /// The time after which no frame of a stopped process can be ahead of the clock.
-const MAX_LEAD_MS: u64 = 12_000;
+const MAX_LEAD_MS: u64 = 1000;
 
 /// Hosts 0 and 3 fail or are cut off together, and host 0 joins again as `instance`.
 fn create_cluster(instance: InstanceId) -> Cluster {
@@ -16,7 +16,7 @@ fn create_cluster(instance: InstanceId) -> Cluster {
     cluster.crash_host(3);
     cluster.advance_ms(6000);
     cluster.start_instance(0, instance);
-    cluster.advance_ms(1000);
+    cluster.advance_ms(200);
     cluster
 }
 
@@ -27,9 +27,15 @@ fn confirm_fences(cluster: &mut Cluster, index: u32, delivered_through: Option<S
     cluster.advance_ms(STEP_MS);
 }
 
-/// Submits a blank that host 0 accepts. Returns the kind of its verdict and the exposed hosts.
+/// Submits a blank with an offset of 300 ms that host 0 accepts. Returns the kind of its verdict and the exposed hosts.
 fn settle_blank(cluster: &mut Cluster) -> (&'static str, Vec<String>) {
-    let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+    settle_blank_at(cluster, 300_000)
+}
+
+fn settle_blank_at(cluster: &mut Cluster, offset_us: i64) -> (&'static str, Vec<String>) {
+    let target = crate::EditTarget::Offset(offset_us);
+    let edit =
+        cluster.replica.submit_edit_at(None, "h0/video", EditOperation::Blank, target).unwrap();
     let verdict = Verdict::Accepted { target: edit.target.unwrap() };
     cluster.send_report(0, HostReport::EditsDecided(vec![(edit.id, verdict)]));
     cluster.advance_ms(STEP_MS);
@@ -68,7 +74,7 @@ fn an_edit_after_a_replacement_is_not_accepted_until_every_host_has_the_fence() 
     let delivered_through = SessionTimestamp(cluster.replica.timestamp.0 + 2 * SECOND_US);
     confirm_fences(&mut cluster, 3, Some(delivered_through));
     assert_eq!(settle_blank(&mut cluster), ("indeterminate", vec!["h0".into(), "h3".into()]));
-    cluster.advance_ms(1100);
+    cluster.advance_ms(1800);
     assert_only_publisher_is_exposed(&mut cluster);
 }
 
@@ -233,7 +239,7 @@ fn a_replacement_that_the_publisher_has_confirmed_does_not_affect_its_own() {
 fn a_restarted_publisher_cannot_accept_a_target_that_a_subscriber_has_passed() {
     let mut cluster = Cluster::new(3);
     cluster.start_host(0);
-    let delivered_through = SessionTimestamp(cluster.replica.timestamp.0 + 2 * SECOND_US);
+    let delivered_through = SessionTimestamp(cluster.replica.timestamp.0 + 900_000);
     (0..2).for_each(|index| confirm_fences(&mut cluster, index, None));
     confirm_fences(&mut cluster, 2, Some(delivered_through));
     assert_exposed(&mut cluster, "h2");
@@ -306,7 +312,7 @@ fn a_publisher_that_reports_its_exit_needs_no_confirmation_of_a_host_that_is_dow
         let connection = &mut cluster.hosts.get_mut(&HostId(0)).unwrap().connection;
         let messages = cluster.replica.drain_messages(connection);
         assert_eq!(messages.last(), Some(&DirectorMessage::EarlierTimestamp(sent_through)));
-        assert_eq!(settle_blank(&mut cluster).0, "accepted");
+        assert_eq!(settle_blank_at(&mut cluster, 1_000_000).0, "accepted");
     }
 }
 
@@ -376,7 +382,9 @@ fn a_fence_of_earlier_rules_replays_unchanged_and_holds_after_the_upgrade() {
     assert_exposed(&mut cluster, "h3");
     // The upgraded hosts derive other instances.
     (0..4).for_each(|index| cluster.start_instance(index, InstanceId(2)));
-    cluster.advance_ms(MAX_LEAD_MS);
+    // The joins of the earlier rules assume a lead of 12 s.
+    cluster.advance_ms(12_000);
+    cluster.replica.rules_version = RulesVersion::CURRENT;
     assert_only_publisher_is_exposed(&mut cluster);
 }
 
@@ -524,11 +532,10 @@ fn join_process(
 fn the_final_timestamps_of_rejoins_decide_the_verdict_after_two_replacements() {
     let accepted = ("accepted", vec![]);
     let indeterminate = ("indeterminate", vec!["h0".into(), "h1".into()]);
-    // The target of the blank leads by 1 s.
     for (rules_version, sent_lead_us, received_lead_us, expected) in [
         (RulesVersion::CURRENT, 0, 0, &accepted),
-        (RulesVersion::CURRENT, 0, 3 * SECOND_US, &accepted),
-        (RulesVersion::CURRENT, 3 * SECOND_US, 3 * SECOND_US, &indeterminate),
+        (RulesVersion::CURRENT, 0, 900_000, &accepted),
+        (RulesVersion::CURRENT, 900_000, 900_000, &indeterminate),
         (RulesVersion::V4, 0, 0, &indeterminate),
     ] {
         let mut cluster = Cluster::from_replica(Replica::with_rules(3, rules_version));
@@ -558,8 +565,10 @@ fn the_final_timestamps_of_rejoins_decide_the_verdict_after_two_replacements() {
 #[test]
 fn an_edit_is_not_accepted_if_a_replaced_process_has_run_past_its_target() {
     // The target leads by 1 s.
-    for (delay_ms, expected) in [(500, vec![]), (1500, vec!["h0"])] {
+    for delay_ms in [500, 1500] {
         for has_exit_report in [false, true] {
+            // Without a report, the frames of the process may have led its stop by 1 s.
+            let expected = if has_exit_report && delay_ms < 1000 { vec![] } else { vec!["h0"] };
             let mut cluster = Cluster::new(3);
             let incarnation = cluster.get_host(0).connection.incarnation;
             cluster.start_instance(0, InstanceId(1));
@@ -606,17 +615,13 @@ fn a_renewed_publisher_accepts_a_target_that_only_another_of_its_tracks_has_pass
 }
 
 #[test]
-#[should_panic(expected = "the process may have sent the target")]
-fn known_issue_an_unreported_stop_hides_the_leading_frames_of_local_readers() {
+fn an_edit_is_not_accepted_within_the_frame_lead_of_an_unreported_stop() {
     let mut cluster = Cluster::new(3);
     cluster.start_instance(0, InstanceId(1));
     (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
     let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
     cluster.replica.apply_action(action).unwrap();
-    // The target leads by 1 s, and a frame can lead by 10 s.
-    assert_eq!(
-        settle_blank(&mut cluster).0,
-        "indeterminate",
-        "the process may have sent the target"
-    );
+    assert_eq!(settle_blank_at(&mut cluster, 500_000), ("indeterminate", vec!["h0".into()]));
+    cluster.advance_ms(MAX_LEAD_MS);
+    assert_eq!(settle_blank_at(&mut cluster, 0).0, "accepted");
 }

@@ -33,6 +33,18 @@ fn after_a_status_change_only_a_longer_outage_takes_a_host_down() {
 }
 
 #[test]
+fn a_verdict_does_not_delay_that_on_a_host_that_failed_with_the_first() {
+    let mut cluster = Cluster::new(8);
+    cluster.crash_host(1);
+    cluster.cut_link(2, 3);
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_hosts(Down), [1]);
+    cluster.crash_host(2);
+    cluster.advance_ms(50);
+    assert_eq!(cluster.list_hosts(Down), [1, 2]);
+}
+
+#[test]
 fn loss_of_director_connections_changes_no_route_even_with_a_new_leader() {
     for disconnected_count in 1..=8 {
         let mut cluster = Cluster::new(8);
@@ -52,11 +64,14 @@ fn loss_of_director_connections_changes_no_route_even_with_a_new_leader() {
 
 #[test]
 fn survivors_declare_crashed_hosts_down_despite_their_last_reports() {
-    for (host_count, survivor_count, timeout_ms) in [(2, 1, 50), (3, 1, 7000), (8, 2, 7000)] {
+    for (host_count, survivor_count, timeout_ms) in
+        [(2, 1, 50), (3, 1, 7000), (8, 2, 350), (40, 16, 350)]
+    {
         let mut cluster = Cluster::new(host_count);
         (survivor_count..host_count).for_each(|index| cluster.crash_host(index));
         cluster.advance_ms(timeout_ms);
         assert_eq!(cluster.list_hosts(Up), Vec::from_iter(0..survivor_count));
+        assert_eq!(cluster.count_served_subscriptions(), survivor_count as usize - 1);
     }
 }
 
@@ -168,9 +183,12 @@ fn hosts_count_as_silent_only_once_no_host_reports_on_them() {
     for (index, expected_count) in [0, 0, 3].into_iter().enumerate() {
         cluster.get_host(index as u32).has_director_link = false;
         cluster.advance_ms(6000);
-        assert_eq!(cluster.leader.count_silent_hosts(cluster.now), expected_count);
+        assert_eq!(
+            cluster.leader.count_silent_hosts(cluster.now).values().sum::<usize>(),
+            expected_count
+        );
     }
     cluster.get_host(0).has_director_link = true;
     cluster.advance_ms(3000);
-    assert_eq!(cluster.leader.count_silent_hosts(cluster.now), 0);
+    assert_eq!(cluster.leader.count_silent_hosts(cluster.now), SilentHostCounts::new());
 }

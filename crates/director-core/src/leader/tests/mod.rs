@@ -4,6 +4,7 @@ mod edit_settlement;
 mod fences;
 mod liveness;
 mod planning;
+mod pool;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,10 +28,13 @@ struct ScriptedHost {
     has_director_link: bool,
     uplink_estimate_bps: u64,
     unconfirmed_uplink_bps: Option<u64>,
+    /// A host that reports one relays only its own subscriptions.
+    downlink_estimate_bps: Option<u64>,
     /// Hosts reach each other if they are in the same partition.
     partition: Option<u8>,
     /// Peers that this host does not reach in any partition.
     blocked_peers: Vec<HostId>,
+    round_trip_us: u32,
     /// The answer to each `EditQuery`.
     observed_verdict: Verdict,
     links: BTreeMap<HostId, LinkMeasurement>,
@@ -71,7 +75,11 @@ impl ScriptedHost {
             if reachable || self.links.contains_key(peer) {
                 self.links.insert(
                     *peer,
-                    LinkMeasurement { reachable, round_trip_us: 30_000, loss_permille: 0 },
+                    LinkMeasurement {
+                        reachable,
+                        round_trip_us: self.round_trip_us,
+                        loss_permille: 0,
+                    },
                 );
             }
         }
@@ -83,6 +91,7 @@ impl ScriptedHost {
             uplink_limit_bps: 10_000_000,
             uplink_estimate_bps: self.uplink_estimate_bps,
             unconfirmed_uplink_bps: self.unconfirmed_uplink_bps,
+            downlink_estimate_bps: self.downlink_estimate_bps,
             links: self.links.clone(),
             ..HostMeasurement::default()
         });
@@ -141,8 +150,10 @@ impl Cluster {
             has_director_link: true,
             uplink_estimate_bps: 10_000_000,
             unconfirmed_uplink_bps: None,
+            downlink_estimate_bps: None,
             partition: Some(0),
             blocked_peers: Vec::new(),
+            round_trip_us: 30_000,
             observed_verdict: Verdict::Pending,
             links: BTreeMap::new(),
             adopted: None,

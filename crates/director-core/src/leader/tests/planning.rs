@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::ids::StreamId;
@@ -41,6 +43,42 @@ fn delta_from_an_older_manifest_commits_and_later_changes_share_one_run() {
     assert_eq!(cluster.count_served_subscriptions(), 3);
 }
 
+/// Returns the session after `operations`, which the cluster's own state does not apply.
+fn preview_session(cluster: &mut Cluster, operations: serde_json::Value) -> Arc<Session> {
+    let committed = cluster.replica.state.clone();
+    cluster.replica.change_manifest(operations);
+    let session = cluster.replica.get_session().clone();
+    cluster.replica.state = committed;
+    session.into()
+}
+
+#[test]
+fn an_uncommitted_change_is_planned_at_once_and_not_again_when_it_commits() {
+    let mut cluster = Cluster::new(4);
+    let operations = json!([{"op": "subscribe", "host": "h2", "track": "h3/audio"}]);
+    let uncommitted = preview_session(&mut cluster, operations.clone());
+    cluster.leader.handle_uncommitted_change(cluster.now, uncommitted.clone());
+    let job = cluster.poll_plan_job().unwrap();
+    cluster.leader.handle_plan_outcome(cluster.now, job.run()).unwrap();
+    cluster.replica.change_manifest(operations);
+    cluster.run_leader();
+    assert_eq!(cluster.replica.get_session().plan.manifest_version, uncommitted.manifest.version);
+    assert_eq!(cluster.count_served_subscriptions(), 4);
+    cluster.leader.handle_uncommitted_change(cluster.now, uncommitted);
+    assert!(cluster.poll_plan_job().is_none());
+}
+
+#[test]
+fn a_change_of_the_hosts_is_planned_only_when_it_commits() {
+    let mut cluster = Cluster::new(4);
+    let operations = json!([{"op": "remove_host", "host": "h1"}]);
+    let uncommitted = preview_session(&mut cluster, operations.clone());
+    cluster.leader.handle_uncommitted_change(cluster.now, uncommitted);
+    assert!(cluster.poll_plan_job().is_none());
+    cluster.replica.change_manifest(operations);
+    assert!(cluster.poll_plan_job().is_some());
+}
+
 #[test]
 fn route_retires_soon_after_its_publisher_adopts_the_successor() {
     let has_previous_route = |cluster: &Cluster| {
@@ -81,6 +119,31 @@ fn a_down_host_does_not_delay_the_retirement_of_its_routes() {
         });
         let transition_ms = transition_steps.count() as u64 * STEP_MS;
         assert!((1..400).contains(&transition_ms), "index={index}: transition_ms={transition_ms}");
+    }
+}
+
+#[test]
+fn a_restarted_host_is_not_shed_while_it_opens_a_long_link() {
+    for (round_trip_us, is_shed) in [(30_000, true), (250_000, false)] {
+        let mut cluster = Cluster::new(4);
+        cluster.hosts.values_mut().for_each(|host| host.round_trip_us = round_trip_us);
+        for index in [1, 2] {
+            cluster.get_host(index).downlink_estimate_bps = Some(1_000_000_000);
+        }
+        cluster.crash_host(3);
+        cluster.advance_ms(5000);
+        cluster.replica.change_manifest(json!([
+            {"op": "unsubscribe", "host": "h1", "track": "h0/video"},
+            {"op": "unsubscribe", "host": "h2", "track": "h0/video"},
+        ]));
+        cluster.start_host(3);
+        cluster.cut_link(0, 3);
+        cluster.advance_ms(900);
+        let state = cluster.replica.get_session().plan.degradations[0].state;
+        assert_eq!(state == trackmesh_protocol::plan::DegradationState::Shed, is_shed);
+        cluster.hosts.values_mut().for_each(|host| host.blocked_peers.clear());
+        cluster.advance_ms(100);
+        assert_eq!(cluster.count_served_subscriptions(), 1);
     }
 }
 

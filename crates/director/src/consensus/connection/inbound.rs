@@ -1,19 +1,20 @@
 //! Accepts connections from other replicas and from operator commands.
 
 use axum::Router;
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderName, StatusCode, header};
 use futures_util::{StreamExt, poll, stream};
 use hyper::upgrade::OnUpgrade;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::task::coop::unconstrained;
+use trackmesh_protocol::control::RELEASE;
 use trackmesh_support::move_to_current_runtime;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, RESTORE_TIME_HEADER, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL,
-    encode_frame, read_frame, split_stream, write_frames,
+    QUEUE_CAPACITY, RELEASE_HEADER, REPLICA_PATH, RESTORE_TIME_HEADER, ReplyFrame, RequestFrame,
+    UPGRADE_PROTOCOL, encode_frame, read_frame, split_stream, write_frames,
 };
 use crate::consensus::rpc::TrafficClass;
 use crate::consensus::{Consensus, ReplicatedState};
@@ -28,7 +29,11 @@ pub(crate) fn create_replica_router<S: ReplicatedState>(
     let upgrade_connection = move |request: axum::extract::Request| async move {
         let has_formed = consensus.get_committed_membership().log_id().is_some();
         let restore_time = has_formed.then_some([(RESTORE_TIME_HEADER, restored_at_us)]);
-        let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
+        let headers = [
+            (header::CONNECTION, "upgrade"),
+            (header::UPGRADE, UPGRADE_PROTOCOL),
+            (HeaderName::from_static(RELEASE_HEADER), RELEASE),
+        ];
         if request.headers().get(header::UPGRADE).is_none_or(|value| value != UPGRADE_PROTOCOL) {
             return (StatusCode::UPGRADE_REQUIRED, headers, restore_time, ());
         }

@@ -29,10 +29,12 @@ use super::rpc::{Reply, Request, compute_transfer_time};
 
 const REPLICA_PATH: &str = "/v1/replica";
 /// The value of the `Upgrade` header, which carries the version of the wire format.
-const UPGRADE_PROTOCOL: &str = "trackmesh-replica/3";
+const UPGRADE_PROTOCOL: &str = "trackmesh-replica/4";
 /// `GroupFile::restored_at_us` of a group that has formed. The pinned TLS key authenticates it, also
 /// to the replicas of an earlier group, which have another group key.
 const RESTORE_TIME_HEADER: &str = "trackmesh-restored-at-us";
+/// Names the release of the responder, from release 0.3.0 on.
+const RELEASE_HEADER: &str = "trackmesh-release";
 /// A snapshot travels in one frame.
 const MAX_FRAME_BYTES: usize = 2 << 30;
 /// Limit on the queued frames of a connection, and on its requests in flight.

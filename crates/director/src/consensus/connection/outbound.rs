@@ -14,14 +14,15 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
+use trackmesh_protocol::control::RELEASE;
 use trackmesh_support::UpgradeClient;
 use trackmesh_support::tls::KeyPin;
 
 use super::handshake::{GroupKey, HANDSHAKE_TIMEOUT, Role};
 use super::resolver::CachingResolver;
 use super::{
-    QUEUE_CAPACITY, REPLICA_PATH, RESTORE_TIME_HEADER, ReplyFrame, RequestFrame, UPGRADE_PROTOCOL,
-    encode_frame, read_frame, split_stream, write_frames,
+    QUEUE_CAPACITY, RELEASE_HEADER, REPLICA_PATH, RESTORE_TIME_HEADER, ReplyFrame, RequestFrame,
+    UPGRADE_PROTOCOL, encode_frame, read_frame, split_stream, write_frames,
 };
 use crate::consensus::ConsensusError;
 use crate::consensus::byte_stream::ByteStream;
@@ -138,6 +139,13 @@ impl Connector {
             .and_then(|value| value.to_str().ok()?.parse().ok());
         self.restore_times.lock().insert(address.to_owned(), restore_time);
         let status = response.status();
+        let get_header = |name| response.headers().get(name)?.to_str().ok();
+        ensure!(
+            status != StatusCode::UPGRADE_REQUIRED,
+            "needs upgrade: it runs release {} ({}), and this program {RELEASE} ({UPGRADE_PROTOCOL})",
+            get_header(RELEASE_HEADER).unwrap_or("before 0.3.0"),
+            get_header("upgrade").unwrap_or_default()
+        );
         ensure!(
             status == StatusCode::SWITCHING_PROTOCOLS,
             "the server refused protocol={UPGRADE_PROTOCOL} with status={status}"

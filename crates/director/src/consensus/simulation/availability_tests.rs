@@ -307,13 +307,17 @@ fn a_leader_sends_no_heartbeat_between_failed_probes() {
 }
 
 #[test]
-#[should_panic(expected = "saved nothing within 3 s")]
-fn known_issue_a_group_with_one_distant_replica_stalls_when_a_near_one_stops() {
+fn a_group_with_one_distant_replica_saves_changes_when_a_near_one_stops() {
     check_scenario(3, async |cluster| {
-        let [leader, near, distant] = list_from_leader(cluster);
+        let [first, second, distant] = list_from_leader(cluster);
         let address = cluster.machines[distant].address.clone();
         cluster.network.state.lock().distant_replica = Some((address, Duration::from_millis(200)));
-        sleep(Duration::from_secs(10)).await;
+        for _ in 0..40 {
+            assert_write_succeeds(cluster, first, 1).await;
+            sleep(Duration::from_millis(300)).await;
+        }
+        let leader = cluster.find_leader_index().unwrap();
+        let near = if leader == second { first } else { second };
         cluster.crash_replica(near);
         for _ in 0..30 {
             assert_write_succeeds(cluster, leader, 3).await;
@@ -328,7 +332,6 @@ fn a_repeated_large_command_does_not_keep_a_distant_majority_from_adapting() {
         let [leader, near, distant] = list_from_leader(cluster);
         let address = cluster.machines[distant].address.clone();
         cluster.network.state.lock().distant_replica = Some((address, Duration::from_millis(200)));
-        sleep(Duration::from_secs(10)).await;
         cluster.crash_replica(near);
         sleep(Duration::from_secs(1)).await;
         let replica = cluster.find_replica(leader).unwrap();

@@ -12,9 +12,11 @@ use tracing::Instrument;
 use super::SharedRng;
 use super::disk::{DiskImage, SimulatedDisk, corrupt_image};
 use super::history::{SharedHistory, Violation, monitor_replica, run_client};
+use super::memory::SimulatedMemory;
 use super::network::{Network, Process, SimulatedTransport};
 use super::schedule::repeat_until_accepted;
 use super::value_list::ValueList;
+use crate::consensus::continuity::ClockState;
 use crate::consensus::floor::FloorMutation;
 use crate::consensus::rpc::LeaderRequest;
 use crate::consensus::types::TypeConfig;
@@ -29,10 +31,13 @@ pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Machine {
     pub address: String,
     pub disk: SimulatedDisk,
+    pub memory: SimulatedMemory,
     /// The disk was emptied or rolled back, and the replica has not been ready since.
     has_lost_data: bool,
     /// The addresses in an outdated group file; `None` if the file lists the current machines.
     pub seed_addresses: Option<Vec<String>>,
+    /// Makes the next start a return to a snapshot that includes memory.
+    pub resumed_clock: Option<ClockState>,
 }
 
 pub struct Cluster {
@@ -84,12 +89,21 @@ impl Cluster {
         }
     }
 
-    /// Adds empty machines as voters until the group has `replica_count`.
+    /// Adds empty machines as voters until the group has `replica_count`. A group of one grows as
+    /// it did before release 0.3.0.
     pub async fn grow_group(&mut self, replica_count: usize) {
         for index in self.machines.len()..replica_count {
             let address = format!("replica-{index}");
             self.machines.push(Machine { address: address.clone(), ..Machine::default() });
             self.start_replica(index);
+            if let (1, Some([leader, added])) =
+                (index, self.find_replica(0).zip(self.find_replica(1)).map(<[_; 2]>::from))
+            {
+                let id = added.replica_id();
+                while leader.promote_replica(id, &address, BTreeSet::new()).await.is_err() {
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
             let request = LeaderRequest::AddReplica { address, replaced_address: None };
             repeat_until_accepted(self.create_operator_transport(), request).await;
         }
@@ -125,12 +139,15 @@ impl Cluster {
             return;
         }
         let current_addresses = self.list_addresses();
-        let Machine { address, disk, seed_addresses, .. } = &mut self.machines[index];
+        let Machine { address, disk, memory, seed_addresses, resumed_clock, .. } =
+            &mut self.machines[index];
         let seed_addresses = seed_addresses.clone().unwrap_or(current_addresses);
         *disk = SimulatedDisk::from_image(disk.capture_image(&self.rng));
+        *memory = memory.copy();
         let config = ReplicaConfig {
             new_replica_id: ReplicaId(self.rng.sample_index(1 << 30) as u64),
             snapshot_interval_entries: SNAPSHOT_INTERVAL_ENTRIES,
+            resumed_clock: resumed_clock.take(),
             floor_mutation: self.floor_mutation,
             ..ReplicaConfig::new(GROUP_ID.to_owned(), address.clone(), seed_addresses)
         };
@@ -150,6 +167,7 @@ impl Cluster {
                         .record_violation(Violation::UnexpectedExit, error.to_string());
                 }
             };
+        consensus.attach_volatile_store(Box::new(memory.clone()));
         tracing::warn!(address, replica_id = %consensus.replica_id(), "starting the replica");
         let process = Process { consensus, exit };
         self.network.state.lock().processes.insert(address.clone(), process.clone());
@@ -178,6 +196,12 @@ impl Cluster {
 
     /// Cuts the power of the machine.
     pub fn crash_replica(&mut self, index: usize) {
+        self.kill_process(index);
+        self.machines[index].memory = SimulatedMemory::default();
+    }
+
+    /// The machine keeps its memory. It may still lose unsynced writes, which is the harder case.
+    pub fn kill_process(&mut self, index: usize) {
         if let Some(process) = self.network.find_running_process(&self.machines[index].address) {
             self.machines[index].has_lost_data &= !process.consensus.get_leadership().is_ready;
             process.exit.cancel();
@@ -187,6 +211,11 @@ impl Cluster {
     /// Crashes the replica and replaces its disk, unless a majority would then have lost data,
     /// which no protocol survives. Returns whether it did so.
     pub fn replace_disk(&mut self, index: usize, image: DiskImage) -> bool {
+        self.replace_disk_of_process(index, image).then(|| self.crash_replica(index)).is_some()
+    }
+
+    /// As [`Self::replace_disk`], but the machine keeps its memory.
+    pub fn replace_disk_of_process(&mut self, index: usize, image: DiskImage) -> bool {
         let has_lost_data = |other: &usize| {
             let is_ready =
                 self.find_replica(*other).is_some_and(|replica| replica.get_leadership().is_ready);
@@ -195,7 +224,7 @@ impl Cluster {
         if 2 * (0..self.machines.len()).filter(has_lost_data).count() > self.machines.len() {
             return false;
         }
-        self.crash_replica(index);
+        self.kill_process(index);
         self.machines[index].disk = SimulatedDisk::from_image(image);
         self.machines[index].has_lost_data = true;
         true
@@ -225,6 +254,18 @@ impl Cluster {
             .filter(|(source, destination)| is_selected(*source, *destination))
             .map(|(source, destination)| (get_address(source), get_address(destination)))
             .collect()
+    }
+
+    /// Adds half of `get_round_trip_ms(source, destination)` to each message.
+    pub fn set_round_trips(&self, get_round_trip_ms: impl Fn(usize, usize) -> u64) {
+        let addresses = self.list_addresses();
+        let mut state = self.network.state.lock();
+        for (source, source_address) in addresses.iter().enumerate() {
+            for (destination, address) in addresses.iter().enumerate() {
+                let latency = Duration::from_millis(get_round_trip_ms(source, destination) / 2);
+                state.link_latencies.insert((source_address.clone(), address.clone()), latency);
+            }
+        }
     }
 
     pub fn isolate_replicas(&self, indexes: &[usize]) {

@@ -115,7 +115,6 @@ impl SimulatedDisk {
             log_database: log_database?,
             snapshot_database: snapshot_database?,
             executor: Arc::new(DelayingExecutor(rng.clone(), self.clone())),
-            log_creation_time: None,
         })
     }
 }

@@ -12,7 +12,6 @@ use super::history::Violation;
 use super::schedule::{repeat_until_accepted, run_growth_schedule};
 use super::tests::{check_scenario, read_seed_range, write_through};
 use super::value_list::ValueList;
-use crate::consensus::floor::FloorMutation;
 use crate::consensus::rpc::{LeaderRequest, RaftRequest, Request};
 use crate::consensus::{ConsensusError, ReplicaId};
 
@@ -119,9 +118,18 @@ async fn isolate_former_sole_voter(cluster: &mut Cluster) {
 }
 
 #[test]
-#[should_panic(expected = "LostWrite")]
-fn known_issue_an_isolated_image_of_a_group_of_one_serves_alone() {
-    check_scenario(1, isolate_former_sole_voter);
+fn a_group_of_one_neither_grows_nor_moves() {
+    check_scenario(1, async |cluster| {
+        cluster.machines.push(Default::default());
+        cluster.machines[1].address = "replica-1".to_owned();
+        cluster.start_replica(1);
+        let replica = cluster.find_replica(0).unwrap();
+        for replaced_address in [None, Some("replica-0")] {
+            let error = replica.add_replica("replica-1", replaced_address).await.unwrap_err();
+            assert!(error.to_string().contains("cannot join a group of one"), "{error}");
+        }
+        assert_eq!(replica.get_status().members.len(), 1);
+    });
 }
 
 /// Grows the group to five while the third replica is down. After a power loss the first three
@@ -140,12 +148,6 @@ async fn restart_earlier_members(cluster: &mut Cluster) {
 }
 
 #[test]
-#[should_panic(expected = "LostWrite")]
-fn known_issue_three_members_from_before_the_growth_form_their_group_again() {
-    check_scenario(3, restart_earlier_members);
-}
-
-#[test]
 fn later_members_stop_when_all_earlier_ones_have_formed_their_group_again() {
     check_scenario(3, async |cluster| {
         restart_earlier_members(cluster).await;
@@ -157,12 +159,22 @@ fn later_members_stop_when_all_earlier_ones_have_formed_their_group_again() {
     });
 }
 
+/// Removes the `leader` of a group of two, as earlier releases allowed.
+async fn shrink_group_to_one(
+    cluster: &Cluster,
+    leader: usize,
+    follower: usize,
+) -> Result<(), ConsensusError> {
+    let [leader, follower] = [leader, follower].map(|index| cluster.find_replica(index).unwrap());
+    leader.replace_voters([follower.replica_id()].into(), [leader.replica_id()].into()).await
+}
+
 #[test]
 fn a_removed_sole_voter_that_returns_from_an_image_stops_when_a_host_names_the_later_voters() {
     check_scenario(1, async |cluster| {
         let image = capture_machine(cluster, 0);
         cluster.grow_group(2).await;
-        cluster.find_replica(0).unwrap().remove_replica("replica-0").await.unwrap();
+        shrink_group_to_one(cluster, 0, 1).await.unwrap();
         assert_write_succeeds(cluster, 1, 5).await;
         cluster.crash_replica(0);
         cluster.machines[0].disk = SimulatedDisk::from_image(image);
@@ -194,23 +206,56 @@ fn a_host_does_not_stop_a_rolled_back_group_whose_later_voters_are_gone() {
     });
 }
 
+/// The snapshot is of the replica at `position` in [`list_from_leader`]. The other of the first two
+/// fails after they have saved changes without the third.
+async fn resume_memory_snapshot(cluster: &mut Cluster, position: usize, advances_clock: bool) {
+    let [leader, follower, outdated] = list_from_leader(cluster);
+    let (resumed, failed) = [(leader, follower), (follower, leader)][position];
+    let image = cluster.machines[resumed].disk.capture_image(&cluster.rng);
+    let mut clock = cluster.find_replica(resumed).unwrap().inner.continuity.state.lock().clone();
+    cluster.isolate_replicas(&[outdated]);
+    for _ in 0..10 {
+        assert_write_succeeds(cluster, leader, 3).await;
+    }
+    sleep(Duration::from_secs(if advances_clock { 10 } else { 1 })).await;
+    cluster.crash_replica(failed);
+    assert!(cluster.replace_disk(resumed, image));
+    if !advances_clock {
+        clock.discard_gap();
+    }
+    cluster.machines[resumed].resumed_clock = Some(clock);
+    cluster.start_replica(resumed);
+    cluster.isolate_replicas(&[]);
+    sleep(Duration::from_secs(10)).await;
+    let status = cluster.find_replica(resumed).unwrap().get_status();
+    assert_eq!(status.missing_replicas, [cluster.machines[failed].address.clone()]);
+    cluster.recover_group().await.unwrap();
+    assert_write_succeeds(cluster, resumed, 3).await;
+}
+
 #[test]
-#[should_panic(expected = "LostWrite")]
-fn known_issue_a_replica_that_resumes_from_a_memory_snapshot_votes_with_its_old_log() {
+fn a_replica_that_resumes_from_a_memory_snapshot_repeats_its_floor() {
+    for (position, advances_clock) in [(0, false), (0, true), (1, false), (1, true)] {
+        check_scenario(3, async |cluster| {
+            resume_memory_snapshot(cluster, position, advances_clock).await
+        });
+    }
+}
+
+#[test]
+fn a_leader_that_loses_time_rejoins_without_losing_a_write() {
     check_scenario(3, async |cluster| {
-        let [leader, resumed, outdated] = list_from_leader(cluster);
-        let image = cluster.machines[resumed].disk.capture_image(&cluster.rng);
-        cluster.isolate_replicas(&[outdated]);
-        for _ in 0..10 {
+        for _ in 0..3 {
+            let [leader, ..] = list_from_leader::<3>(cluster);
+            let replica = cluster.find_replica(leader).unwrap();
+            let mut clock = replica.inner.continuity.state.lock().clone();
+            sleep(Duration::from_secs(1)).await;
+            clock.discard_gap();
+            *replica.inner.continuity.state.lock() = clock;
+            replica.watch_leadership().wait_for(|leadership| !leadership.is_ready).await.unwrap();
+            cluster.recover_group().await.unwrap();
             assert_write_succeeds(cluster, leader, 3).await;
         }
-        cluster.crash_replica(leader);
-        // The process does not start, so it takes no floor.
-        cluster.floor_mutation = Some(FloorMutation::SkipFloor);
-        assert!(cluster.replace_disk(resumed, image));
-        cluster.start_replica(resumed);
-        cluster.isolate_replicas(&[]);
-        sleep(Duration::from_secs(10)).await;
     });
 }
 
@@ -338,8 +383,7 @@ fn a_group_of_two_recovers_from_a_power_loss_while_its_leader_removes_itself() {
                 append_count += append.entries.len();
                 append_count <= passed_count
             }));
-            let address = cluster.machines[leader].address.clone();
-            cluster.find_replica(leader).unwrap().remove_replica(&address).await.ok();
+            shrink_group_to_one(cluster, leader, follower).await.ok();
             (0..2).for_each(|index| cluster.crash_replica(index));
             cluster.network.state.lock().request_filter = None;
             (0..2).for_each(|index| cluster.start_replica(index));

@@ -46,6 +46,8 @@ pub struct NetworkState {
     pub latency: Option<Duration>,
     /// An address, and the latency that replaces `latency` on its links.
     pub distant_replica: Option<(String, Duration)>,
+    /// By source and destination address; replaces `latency`.
+    pub link_latencies: BTreeMap<(String, String), Duration>,
     /// Added to the delay of each request on a connection for entries.
     pub append_delay: Option<Duration>,
     /// Held while the connection from a source to a destination carries a request.
@@ -130,7 +132,7 @@ impl Network {
             {
                 Some(*latency)
             }
-            state => state.latency,
+            state => state.link_latencies.get(&link).copied().or(state.latency),
         };
         OptionFuture::from(latency.map(tokio::time::sleep)).await;
         self.rng.sleep_up_to(if self.rng.sample_outlier(0.005) { 1500 } else { 10 }).await;

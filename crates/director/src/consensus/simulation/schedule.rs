@@ -43,6 +43,15 @@ enum Step {
     RollBackBeforeGrowth,
     /// Switches between a round trip of 400 ms and a short one, for long enough to change the timeouts.
     ToggleDistance,
+    /// The machine keeps its memory, as in the next three steps.
+    KillProcess,
+    RestartProcesses,
+    RollBackProcess,
+    /// A bare majority saves changes. Its other replicas then die, and this one restarts beside the
+    /// outdated ones, perhaps with its disk from before those changes.
+    RestartBesideOutdated,
+    /// Puts each replica in one of three regions, so that leadership moves.
+    AssignRegions,
 }
 
 const STEPS: &[Step] = &[
@@ -79,6 +88,22 @@ const GROWTH_STEPS: &[Step] = &[
     Step::RollBackBeforeGrowth,
 ];
 
+/// Added to [`STEPS`] to test the restart record.
+const RESTART_STEPS: &[Step] = &[
+    Step::KillProcess,
+    Step::RestartProcesses,
+    Step::RestartProcesses,
+    Step::RestartProcesses,
+    Step::RollBackProcess,
+    Step::RollBackProcess,
+    Step::RestartBesideOutdated,
+    Step::RestartBesideOutdated,
+    Step::RestartBesideOutdated,
+    Step::AssignRegions,
+    Step::RecoverGroup,
+    Step::RecoverGroup,
+];
+
 #[derive(Debug, PartialEq)]
 pub struct Outcome {
     pub history: History,
@@ -98,10 +123,28 @@ pub fn run_schedule(
     seed: u64,
     floor_mutation: Option<FloorMutation>,
 ) -> Outcome {
+    run_steps(STEPS, replica_count, seed, floor_mutation)
+}
+
+/// As [`run_schedule`], with processes that restart on running machines.
+pub fn run_restart_schedule(
+    replica_count: usize,
+    seed: u64,
+    floor_mutation: Option<FloorMutation>,
+) -> Outcome {
+    run_steps(&[STEPS, RESTART_STEPS].concat(), replica_count, seed, floor_mutation)
+}
+
+fn run_steps(
+    steps: &[Step],
+    replica_count: usize,
+    seed: u64,
+    floor_mutation: Option<FloorMutation>,
+) -> Outcome {
     run_with_virtual_time(seed, async {
         let mut cluster = Cluster::start_group(replica_count, seed).await;
         cluster.floor_mutation = floor_mutation;
-        Schedule::new(cluster).run_steps(STEPS).await
+        Schedule::new(cluster).run_steps(steps).await
     })
 }
 
@@ -214,6 +257,43 @@ impl Schedule {
                 cluster.network.state.lock().latency =
                     latency.xor(Some(Duration::from_millis(195)));
                 rng.sleep_up_to(10_000).await;
+            }
+            Step::KillProcess => cluster.kill_process(index),
+            Step::RestartProcesses => {
+                for index in
+                    (0..replica_count).filter(|other| *other == index || rng.sample_event(0.3))
+                {
+                    cluster.kill_process(index);
+                    cluster.start_replica(index);
+                }
+            }
+            Step::RollBackProcess => {
+                let images = &self.saved_images[index];
+                cluster
+                    .replace_disk_of_process(index, images[rng.sample_index(images.len())].clone());
+                cluster.start_replica(index);
+            }
+            Step::RestartBesideOutdated => {
+                let image = cluster.machines[index].disk.capture_image(&rng);
+                cluster.isolate_replicas(&majority);
+                rng.sleep_up_to(2000).await;
+                majority[1..].iter().for_each(|other| cluster.kill_process(*other));
+                cluster.kill_process(index);
+                if rng.sample_event(0.5) {
+                    cluster.replace_disk_of_process(index, image);
+                }
+                cluster.start_replica(index);
+                cluster.isolate_replicas(&[]);
+                rng.sleep_up_to(5000).await;
+            }
+            Step::AssignRegions => {
+                let positions_ms = Vec::from_iter(
+                    (0..replica_count).map(|_| [0u64, 35, 125][rng.sample_index(3)]),
+                );
+                cluster.set_round_trips(|source, destination| {
+                    positions_ms[source].abs_diff(positions_ms[destination])
+                });
+                rng.sleep_up_to(8000).await;
             }
             Step::RollBackBeforeGrowth => {
                 (0..replica_count).for_each(|index| cluster.crash_replica(index));

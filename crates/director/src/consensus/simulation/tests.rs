@@ -50,7 +50,24 @@ fn run_scenario(seed: u64, scenario: impl AsyncFnOnce(&mut Cluster)) {
 
 /// Runs `scenario` once for each seed, with no faults but its own.
 pub(super) fn check_scenario(replica_count: usize, scenario: impl AsyncFn(&mut Cluster)) {
-    for seed in read_seed_range() {
+    check_seeds(read_seed_range(), replica_count, scenario);
+}
+
+/// As [`check_scenario`], for a costly `scenario`.
+pub(super) fn check_sampled_scenario(replica_count: usize, scenario: impl AsyncFn(&mut Cluster)) {
+    check_seeds(sample_seeds(), replica_count, scenario);
+}
+
+pub(super) fn sample_seeds() -> impl Iterator<Item = u64> {
+    read_seed_range().step_by(6)
+}
+
+fn check_seeds(
+    seeds: impl Iterator<Item = u64>,
+    replica_count: usize,
+    scenario: impl AsyncFn(&mut Cluster),
+) {
+    for seed in seeds {
         run_scenario_with_replicas(replica_count, seed, async |cluster| {
             println!("seed={seed}");
             cluster.rng.disable_outliers();

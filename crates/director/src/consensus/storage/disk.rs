@@ -5,7 +5,6 @@ use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use futures_util::future::BoxFuture;
@@ -57,8 +56,6 @@ pub(crate) struct Disk {
     pub log_database: Database,
     pub snapshot_database: Database,
     pub executor: Arc<dyn BlockingExecutor>,
-    /// Differs in a copy of the log file; `None` if the file system does not record it.
-    pub log_creation_time: Option<SystemTime>,
 }
 
 impl Disk {
@@ -95,7 +92,6 @@ impl Disk {
             log_database: log_database?,
             snapshot_database: snapshot_database?,
             executor: Arc::new(ThreadPoolExecutor),
-            log_creation_time: None,
         })
     }
 
@@ -180,9 +176,6 @@ impl Disk {
             log_database: open_database(LOG_FILE_NAME)?,
             snapshot_database: open_database(SNAPSHOT_FILE_NAME)?,
             executor: Arc::new(ThreadPoolExecutor),
-            log_creation_time: (data_directory.join(LOG_FILE_NAME).metadata())
-                .and_then(|metadata| metadata.created())
-                .ok(),
         };
         sync_directory(data_directory)?;
         Ok(disk)

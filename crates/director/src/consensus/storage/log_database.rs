@@ -1,7 +1,6 @@
 //! The on-disk form of the Raft log. Every function here blocks.
 
 use std::collections::BTreeMap;
-use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
@@ -17,7 +16,6 @@ const GROUP_ID_KEY: &str = "group_id";
 const REPLICA_ID_KEY: &str = "replica_id";
 const VOTE_KEY: &str = "vote";
 const LAST_PURGED_KEY: &str = "last_purged";
-const CREATION_TIME_KEY: &str = "file_creation_time";
 const DIVERGENCE_KEY: &str = "divergence";
 
 /// Purged entries that one transaction deletes, beyond one for each entry that it appends.
@@ -29,8 +27,6 @@ pub(super) struct LogContents {
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
-    /// The creation time of the file in which this log was last known to be current.
-    pub creation_time: Option<SystemTime>,
     /// Why no replica may run on this data again.
     pub divergence: Option<String>,
 }
@@ -40,18 +36,12 @@ pub(super) enum LogWrite {
     Append(Vec<Entry>),
     TruncateFrom(u64),
     PurgeThrough(LogId),
-    SaveCreationTime(SystemTime),
     SaveDivergence(String),
 }
 
 /// Returns whether [`load_log`] has assigned `database` to a group.
 pub(super) fn is_initialized(database: &Database) -> anyhow::Result<bool> {
     Ok(database.begin_read()?.list_tables()?.next().is_some())
-}
-
-pub(super) fn read_group_id(database: &Database) -> anyhow::Result<String> {
-    let records = database.begin_read()?.open_table(RECORDS)?;
-    read_record(&records, GROUP_ID_KEY)?.context("the log has no group_id")
 }
 
 /// Reads the log. An empty database is assigned to `group_id` and `new_replica_id`.
@@ -73,7 +63,6 @@ pub(super) fn load_log(
         vote: read_record(&records, VOTE_KEY)?,
         last_purged: read_record(&records, LAST_PURGED_KEY)?,
         entries: BTreeMap::new(),
-        creation_time: read_record(&records, CREATION_TIME_KEY)?,
         divergence: read_record(&records, DIVERGENCE_KEY)?,
     };
     let first_index = contents.last_purged.map_or(0, |log_id| log_id.index + 1);
@@ -102,9 +91,6 @@ pub(super) fn commit_writes(database: &Database, writes: &[LogWrite]) -> anyhow:
                     entries.insert(entry.log_id.index, encode_value(entry).as_slice())?;
                     max_deleted_count += 1;
                 }
-            }
-            LogWrite::SaveCreationTime(time) => {
-                write_record(&mut records, CREATION_TIME_KEY, time)?
             }
             LogWrite::SaveDivergence(cause) => write_record(&mut records, DIVERGENCE_KEY, cause)?,
             LogWrite::TruncateFrom(index) => entries.retain_in(*index.., |_, _| false)?,

@@ -4,17 +4,17 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::Database;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::log_database::{LogContents, LogWrite, commit_writes, load_log};
+use crate::consensus::restart_record::{Bounds, RestartRecord};
 use crate::consensus::types::{Entry, LogId, ReplicaId, StoredMembership, TypeConfig, Vote};
 
 const WRITE_QUEUE_CAPACITY: usize = 1024;
@@ -26,9 +26,10 @@ type QueuedWrite = (LogWrite, IOFlushed<TypeConfig>);
 #[derive(Clone)]
 pub(crate) struct LogStore {
     pub replica_id: ReplicaId,
-    creation_time: Option<SystemTime>,
+    pub restart_record: Arc<RestartRecord>,
     contents: Arc<Mutex<LogContents>>,
     write_queue: mpsc::Sender<QueuedWrite>,
+    appended: Arc<Notify>,
 }
 
 impl LogStore {
@@ -36,7 +37,7 @@ impl LogStore {
     pub fn open(
         database: Database,
         executor: Arc<dyn BlockingExecutor>,
-        creation_time: Option<SystemTime>,
+        restart_record: Arc<RestartRecord>,
         group_id: &str,
         new_replica_id: ReplicaId,
     ) -> anyhow::Result<Self> {
@@ -45,27 +46,22 @@ impl LogStore {
             anyhow::bail!(cause);
         }
         let (write_queue, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
-        tokio::spawn(run_writer(Arc::new(database), executor, receiver));
-        Ok(Self {
-            replica_id,
-            creation_time,
-            contents: Arc::new(Mutex::new(contents)),
-            write_queue,
-        })
+        tokio::spawn(run_writer(Arc::new(database), executor, restart_record.clone(), receiver));
+        let contents = Arc::new(Mutex::new(contents));
+        Ok(Self { replica_id, restart_record, contents, write_queue, appended: Arc::default() })
     }
 
-    /// Returns whether the log was written in another file, of which this one is a copy.
-    pub fn is_copy(&self) -> bool {
-        self.contents.lock().creation_time.is_some_and(|time| Some(time) != self.creation_time)
-    }
-
-    /// Records that this file is current, so that only later copies of it are [`Self::is_copy`].
-    pub async fn mark_as_original(&self) -> io::Result<()> {
-        let Some(time) = self.creation_time else { return Ok(()) };
-        if self.contents.lock().creation_time.replace(time) == Some(time) {
+    /// Removes the entries after `committed` that this replica has appended as the latest leader
+    /// that it knows. After a return to a snapshot, other entries may have their log IDs.
+    pub async fn discard_own_entries(&self, committed: Option<LogId>) -> io::Result<()> {
+        let Some(vote) = self.get_vote().filter(|vote| vote.leader_id.node_id == self.replica_id)
+        else {
             return Ok(());
-        }
-        self.write_and_sync(LogWrite::SaveCreationTime(time)).await
+        };
+        let last_kept = (self.contents.lock().entries.values().map(|entry| entry.log_id))
+            .rfind(|log_id| log_id.leader_id != vote.leader_id);
+        let last_purged = self.contents.lock().last_purged;
+        self.clone().truncate_after(committed.max(last_kept).max(last_purged)).await
     }
 
     /// Makes every later [`Self::open`] fail with `cause`.
@@ -81,6 +77,15 @@ impl LogStore {
     pub fn get_last_log_id(&self) -> Option<LogId> {
         let contents = self.contents.lock();
         contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.last_purged)
+    }
+
+    pub fn find_entry(&self, index: u64) -> Option<Entry> {
+        self.contents.lock().entries.get(&index).cloned()
+    }
+
+    /// Returns once entries have been appended since the previous call. It serves one task.
+    pub async fn wait_for_append(&self) {
+        self.appended.notified().await;
     }
 
     /// Returns the memberships whose log IDs are greater than `lower_bound`, the last one first.
@@ -124,11 +129,25 @@ pub(crate) fn get_command_length(entry: &Entry) -> usize {
     }
 }
 
+/// Returns what Raft may acknowledge once `write` is synced.
+fn get_bounds(write: &LogWrite) -> Bounds {
+    match write {
+        LogWrite::SaveVote(vote) => Bounds { vote: Some(*vote), log_id: None },
+        LogWrite::Append(entries) => {
+            Bounds { vote: None, log_id: entries.last().map(|entry| entry.log_id) }
+        }
+        LogWrite::TruncateFrom(_) | LogWrite::PurgeThrough(_) | LogWrite::SaveDivergence(_) => {
+            Bounds::default()
+        }
+    }
+}
+
 /// Commits all queued writes with one sync. After one failure every later write fails too,
 /// because it would leave a gap in the log.
 async fn run_writer(
     database: Arc<Database>,
     executor: Arc<dyn BlockingExecutor>,
+    restart_record: Arc<RestartRecord>,
     mut queue: mpsc::Receiver<QueuedWrite>,
 ) {
     let mut batch = Vec::new();
@@ -137,8 +156,10 @@ async fn run_writer(
         let (writes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         if result.is_ok() {
             let database = database.clone();
+            let bounds = writes.iter().map(get_bounds).fold(Bounds::default(), Bounds::raise_to);
             result = run_blocking(&*executor, move || commit_writes(&database, &writes))
                 .await
+                .and_then(|()| restart_record.raise_bounds(bounds))
                 .map_err(|error| format!("cannot write the log: {error}"));
         }
         for callback in callbacks {
@@ -198,6 +219,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         let entries: Vec<Entry> = entries.into_iter().collect();
         let rows = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
         self.contents.lock().entries.extend(rows);
+        self.appended.notify_one();
         self.queue_write(LogWrite::Append(entries), callback).await
     }
 

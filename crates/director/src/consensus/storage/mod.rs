@@ -46,10 +46,6 @@ impl Disk {
             .save_snapshot(&SnapshotMeta::default(), |writer| write_stored(writer, state))
     }
 
-    pub fn read_group_id(&self) -> anyhow::Result<String> {
-        log_database::read_group_id(&self.log_database)
-    }
-
     /// Returns the state after every stored entry, committed or not; `None` without a log.
     pub fn replay_log<S: ReplicatedState>(self, group_id: &str) -> anyhow::Result<Option<S>> {
         let state_machine = StateMachine::<S>::open(self.snapshot_database, self.executor)?;
@@ -82,13 +78,9 @@ impl Disk {
     ) -> anyhow::Result<(LogStore, StateMachine<S>)> {
         let state_machine = StateMachine::open(self.snapshot_database, self.executor.clone())?;
         check_log_exists(&self.log_database, &state_machine.get_meta())?;
-        let log_store = LogStore::open(
-            self.log_database,
-            self.executor,
-            self.log_creation_time,
-            group_id,
-            new_replica_id,
-        )?;
+        let record = state_machine.restart_record.clone();
+        let log_store =
+            LogStore::open(self.log_database, self.executor, record, group_id, new_replica_id)?;
         Ok((log_store, state_machine))
     }
 }

@@ -1,8 +1,9 @@
 //! Applies committed entries to the in-memory state, and converts it to and from snapshots.
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
 use super::disk::{BlockingExecutor, run_blocking};
 use super::snapshot_store::{SnapshotStore, StoredSnapshot};
 use crate::consensus::byte_stream::ByteStream;
+use crate::consensus::restart_record::{Bounds, RestartRecord};
 use crate::consensus::types::{
     Applied, EncodedCommand, Entry, LogId, ReplicatedState, Snapshot, SnapshotData, SnapshotMeta,
     TypeConfig,
@@ -29,6 +31,8 @@ use crate::consensus::types::{
 const UPDATE_FEED_CAPACITY: usize = 4096;
 /// How long a batch of entries may delay the heartbeats, which share its thread.
 const APPLY_TIME_SLICE: Duration = Duration::from_millis(1);
+/// Covers a change of every session at once. A command that is never appended leaves by this limit.
+const MAX_PREPARED_COMMANDS: usize = 256;
 
 type PreparedCommand<S> = (<S as ReplicatedState>::Command, EncodedCommand);
 
@@ -51,9 +55,12 @@ pub(crate) struct SnapshotTimes {
 pub(crate) struct StateMachine<S: ReplicatedState> {
     applied: Arc<RwLock<AppliedState<S>>>,
     updates: broadcast::Sender<Applied<S::Update>>,
-    prepared_command: Arc<Mutex<Option<PreparedCommand<S>>>>,
+    prepared_commands: Arc<Mutex<VecDeque<PreparedCommand<S>>>>,
     snapshot_store: Arc<SnapshotStore>,
     snapshot_times: Arc<Mutex<SnapshotTimes>>,
+    /// Set when an entry for which `ReplicatedState::is_outdated` holds is applied.
+    pub has_outdated_entry: Arc<AtomicBool>,
+    pub(super) restart_record: Arc<RestartRecord>,
     executor: Arc<dyn BlockingExecutor>,
     /// See [`Self::track_clones`].
     _token: Option<TaskTrackerToken>,
@@ -72,9 +79,11 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(Self {
             applied: Arc::new(RwLock::new(applied)),
             updates: broadcast::Sender::new(UPDATE_FEED_CAPACITY),
-            prepared_command: Arc::default(),
+            has_outdated_entry: Arc::default(),
+            prepared_commands: Arc::default(),
             snapshot_store: Arc::new(snapshot_store),
             snapshot_times: Arc::default(),
+            restart_record: Arc::default(),
             executor,
             _token: None,
         })
@@ -89,6 +98,12 @@ impl<S: ReplicatedState> StateMachine<S> {
 
     pub fn read_state<T>(&self, reader: impl FnOnce(&S) -> T) -> T {
         reader(&self.applied.read().state)
+    }
+
+    /// Returns the last applied log ID and its state.
+    pub fn clone_state(&self) -> (Option<LogId>, S) {
+        let applied = self.applied.read();
+        (applied.meta.last_log_id, applied.state.clone())
     }
 
     /// Returns the last applied log ID and membership.
@@ -136,6 +151,7 @@ impl<S: ReplicatedState> StateMachine<S> {
             }
             EntryPayload::Normal(command) => {
                 let command = self.decode_command(&command)?;
+                self.has_outdated_entry.fetch_or(S::is_outdated(&command), Ordering::Relaxed);
                 let response;
                 (response, updates) = applied.state.apply_command(command);
                 encoded_response = encode_stored(&response).into();
@@ -153,19 +169,27 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(encoded_response)
     }
 
-    /// Fails unless `command` can be decoded. Keeps a large result for [`Self::apply_entry`].
+    /// Fails unless `command` can be decoded. Keeps the result for [`Self::apply_entry`], whose one
+    /// thread limits the rate of a surge.
     pub async fn prepare_command(&self, command: EncodedCommand) -> io::Result<()> {
-        if !command.is_large() {
-            return self.decode_command(&command).map(drop);
-        }
+        let is_large = command.is_large();
         let decode_command = move || Ok((decode(&command.0)?, command));
-        let prepared = run_blocking(&*self.executor, decode_command).await?;
-        *self.prepared_command.lock() = Some(prepared);
+        let prepared = match is_large {
+            true => run_blocking(&*self.executor, decode_command).await?,
+            false => decode_command().map_err(io::Error::other)?,
+        };
+        let mut commands = self.prepared_commands.lock();
+        commands.retain(|(_, encoded)| !(is_large && encoded.is_large()));
+        commands.truncate(MAX_PREPARED_COMMANDS - 1);
+        commands.push_front(prepared);
         Ok(())
     }
 
     fn decode_command(&self, command: &EncodedCommand) -> io::Result<S::Command> {
-        let prepared = self.prepared_command.lock().take_if(|(_, encoded)| encoded.0 == command.0);
+        let mut commands = self.prepared_commands.lock();
+        let index = commands.iter().rposition(|(_, encoded)| encoded.0 == command.0);
+        let prepared = index.and_then(|index| commands.remove(index));
+        drop(commands);
         match prepared {
             Some((decoded, _)) => Ok(decoded),
             None => decode(&command.0).map_err(io::Error::other),
@@ -264,6 +288,8 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
             Ok(AppliedState { meta, state })
         })
         .await?;
+        let log_id = installed.meta.last_log_id;
+        self.restart_record.raise_bounds(Bounds { vote: None, log_id })?;
         let mut applied = self.applied.write();
         *applied = installed;
         self.updates.send(Applied::Reset).ok();

@@ -169,9 +169,7 @@ fn open_without_cache(directory: &Path) -> (LogStore, StateMachine<ValueList>) {
     let [log_database, snapshot_database] = ["log.redb", "snapshot.redb"].map(|name| {
         redb::Database::builder().set_cache_size(0).create(directory.join(name)).unwrap()
     });
-    Disk { log_database, snapshot_database, executor, log_creation_time: None }
-        .load_stores("group", ReplicaId(1))
-        .unwrap()
+    Disk { log_database, snapshot_database, executor }.load_stores("group", ReplicaId(1)).unwrap()
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ fn create_config(index: usize, addresses: &[SocketAddr]) -> HostConfig {
         private_key: PrivateKey([index as u8 + 1; 32]),
         instance: InstanceId(1),
         addresses: vec![addresses[index]],
-        uplink_limit_bps: 25_000_000,
+        uplink_limit_bps: Some(25_000_000),
         seed: [index as u8; 32],
         process_history: Default::default(),
         trace: false,
@@ -183,7 +183,7 @@ async fn host_with_two_routed_peers_detects_a_bottleneck_beside_a_peer_in_its_su
 #[tokio::test(start_paused = true)]
 async fn full_size_checks_use_a_small_share_of_a_low_uplink_limit() {
     let address: SocketAddr = "198.51.100.1:5000".parse().unwrap();
-    let config = HostConfig { uplink_limit_bps: 800_000, ..create_config(0, &[address]) };
+    let config = HostConfig { uplink_limit_bps: Some(800_000), ..create_config(0, &[address]) };
     // `run_checks` sends nothing to the directors.
     let discovery = Discovery::start(address, || vec!["http://127.0.0.1:1".parse().unwrap()]).await;
     let clock = Clock::start(None);

@@ -55,11 +55,12 @@ pub async fn connect_tunnel(
     Ok(tunnel)
 }
 
-pub async fn accept_tunnel(
+/// Also returns the value that `list_keys` pairs with the key of the client's proof.
+pub async fn accept_tunnel<T>(
     stream: TcpStream,
     acceptor: &TlsAcceptor,
-    get_key: impl FnOnce(HostId) -> Option<hmac::Key>,
-) -> anyhow::Result<(Tunnel, HostId)> {
+    list_keys: impl FnOnce(HostId) -> Vec<(hmac::Key, T)>,
+) -> anyhow::Result<(Tunnel, HostId, T)> {
     let stream = acceptor.accept(stream).await?;
     let [client_binding, server_binding] = export_bindings(stream.get_ref().1)?;
     let mut tunnel = frame_stream(stream.into())?;
@@ -67,10 +68,11 @@ pub async fn accept_tunnel(
     let version = hello.try_get_u8()?;
     ensure!(version == TUNNEL_VERSION, "tunnel version={version}, expected {TUNNEL_VERSION}");
     let peer = HostId(hello.try_get_u32()?);
-    let key = (get_key(peer).filter(|key| hmac::verify(key, &client_binding, &hello).is_ok()))
+    let (key, recipient) = (list_keys(peer).into_iter())
+        .find(|(key, _)| hmac::verify(key, &client_binding, &hello).is_ok())
         .with_context(|| format!("host={peer} is unknown or its proof is wrong"))?;
     tunnel.send(Bytes::copy_from_slice(hmac::sign(&key, &server_binding).as_ref())).await?;
-    Ok((tunnel, peer))
+    Ok((tunnel, peer, recipient))
 }
 
 /// Runs until the connection fails or the driver drops the send queue.

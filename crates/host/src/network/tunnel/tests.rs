@@ -35,12 +35,13 @@ async fn run_handshake(host: HostId, secret: &str, use_proxy: bool) -> [bool; 2]
     let (listener, address, acceptor) = create_server();
     let address = if use_proxy { start_inspecting_proxy(address) } else { address };
     let server = async {
-        let get_key = |peer| (peer == HOST).then(|| create_key("shared"));
-        accept_tunnel(listener.accept().await?.0, &acceptor, get_key).await
+        let keys = ["another session", "shared"].map(|secret| (create_key(secret), secret));
+        let list_keys = |peer| if peer == HOST { keys.into() } else { Vec::new() };
+        accept_tunnel(listener.accept().await?.0, &acceptor, list_keys).await
     };
     let key = create_key(secret);
     let (client, server) = tokio::join!(connect_tunnel(address, host, &key), server);
-    [client.is_ok(), server.is_ok()]
+    [client.is_ok(), server.is_ok_and(|(.., recipient)| recipient == secret)]
 }
 
 #[tokio::test]

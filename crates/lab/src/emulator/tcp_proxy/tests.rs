@@ -49,6 +49,16 @@ async fn blocked_link_holds_bytes_until_it_is_unblocked() {
 }
 
 #[tokio::test]
+async fn an_attempt_that_is_abandoned_on_a_blocked_link_delivers_nothing() {
+    let (_sender, condition) =
+        watch::channel(LinkCondition { blocked: true, ..LinkCondition::default() });
+    let (_proxy, mut client, mut server) = connect_through_proxy(condition).await;
+    client.write_u8(7).await.unwrap();
+    drop(client);
+    assert_eq!(server.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
 async fn client_segments_and_acknowledgements_are_counted_with_their_headers() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let condition = watch::Sender::new(LinkCondition::default());

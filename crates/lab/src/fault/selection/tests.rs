@@ -27,7 +27,7 @@ impl Fixture {
             sent_bytes: vec![10, 20, 30, 90, 40],
             leader: Some(0),
         };
-        let overrides = Overrides { host_count: Some(5), duration: None };
+        let overrides = Overrides { host_count: Some(5), ..Overrides::default() };
         let workload = Scenario::default().expand(seed, &overrides).unwrap();
         Self { workload, view, selector: VictimSelector::default(), fault_count: 0 }
     }

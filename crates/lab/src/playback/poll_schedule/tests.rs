@@ -4,7 +4,8 @@ use crate::scenario::{Overrides, Scenario};
 #[test]
 fn among_many_sessions_only_those_with_a_host_fault_are_polled_every_200_ms() {
     let scenario = Scenario::load("fleet-surges").unwrap();
-    let workload = scenario.expand(1, &Overrides { host_count: Some(4), duration: None }).unwrap();
+    let workload =
+        scenario.expand(1, &Overrides { host_count: Some(4), ..Overrides::default() }).unwrap();
     let mut timeline = workload.timeline.iter();
     let fault_us =
         timeline.find(|entry| matches!(entry.action, Action::StartFault(_))).unwrap().time_us;

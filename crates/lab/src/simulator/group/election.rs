@@ -94,7 +94,7 @@ impl DirectorGroup {
     }
 
     /// Makes `candidate` the leader, unless full disks refuse too many of its votes.
-    fn elect_candidate(&mut self, world: &mut World, candidate: usize) {
+    pub(super) fn elect_candidate(&mut self, world: &mut World, candidate: usize) {
         let mut electors = self.list_electors(candidate);
         let votes = electors.iter().filter_map(|&index| self.replicas[index].storage.vote);
         let term = votes.max().unwrap_or(0) + 1;
@@ -105,6 +105,7 @@ impl DirectorGroup {
             return;
         }
         (self.last_leader, self.term) = (candidate, term);
+        world.leader_site = world.workload.replica_sites[candidate];
         world.record_event(Event::LeaderObserved { replica: candidate as u32, term });
         // The first entry of the term commits the candidate's uncommitted ones, whose proposers
         // were told that the outcome is unknown.

@@ -67,10 +67,10 @@ impl DirectorGroup {
     fn apply_command(&mut self, world: &mut World, command: &Command) -> CommandResult {
         let (result, changed) = self.replicas[self.last_leader].state.apply_command(command);
         let state = self.replicas[self.last_leader].state.clone();
-        for &index in &self.current_replicas {
+        for index in self.current_replicas.clone() {
             self.replicas[index].state = state.clone();
             if changed.is_some() {
-                self.replicas[index].update_hosts(world, changed, None);
+                self.update_replica_hosts(world, index, changed, None);
             }
         }
         if let Some(id) = changed {

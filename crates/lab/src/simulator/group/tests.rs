@@ -59,6 +59,30 @@ fn list_leaders<const N: usize>(faults: &str, seed: u64, times_ms: [i64; N]) -> 
 }
 
 #[test]
+fn changes_resume_and_take_one_round_trip_when_the_leaders_region_is_cut_off_and_returns() {
+    let text = r#"
+        replica_count = 5
+        replica_sites = [2, 1, 1, 0, 0]
+        site_delays_ms = [[7, 17.5, 50], [17.5, 7, 62.5], [50, 62.5, 7]]
+        faults = [{ at = "4s", duration = "5s", kind = "partition", victims = ["leader_site"] }]
+        duration = "25s"
+        [[sessions]]
+        carries_media = false
+        generator = { host_count = 6, change_interval = "200ms" }
+    "#;
+    let workload = expand_text(text, 1);
+    let mut simulation = Simulation::new(&workload, None).unwrap();
+    for (time_s, expected_site) in [(6, 0), (11, 1), (18, 0)] {
+        simulation.run_until(time_s * 1_000_000).unwrap();
+        assert_eq!(simulation.world.leader_site, expected_site, "time_s={time_s}");
+    }
+    let report = check_workload(&workload);
+    assert!(report.passed, "{report}");
+    assert_eq!(report.metrics.commit_latency_p50_ms, Some(39.0));
+    assert!(report.metrics.changes_resume_after_fault_ms.unwrap() < 1500.0, "{report}");
+}
+
+#[test]
 fn promises_hold_under_disk_faults() {
     let report = check_workload(&expand_built_in("disk-faults", 6, None, 1));
     assert!(report.passed, "{report}");

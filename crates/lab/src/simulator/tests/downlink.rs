@@ -5,6 +5,7 @@ mod unused_bitrate;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use anyhow::Context;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use trackmesh_checker::{Event, MediaKind};
@@ -184,32 +185,31 @@ fn run_other_fault(seed: u64, host_counts: &[u64]) -> (String, u64) {
     (format!("seed={seed} {load:?} {fault}"), decrease_count)
 }
 
-/// Asserts that shedding began within 2 s if frames were missed, and ended with the fault.
-fn assert_detection(outcome: &Outcome, description: &str) {
+/// Fails unless shedding began within 2 s if frames were missed, and ended with the fault.
+fn ensure_detection(outcome: &Outcome) -> anyhow::Result<()> {
     let has_missed_frames =
         !(outcome.missed_audio_ms.is_empty() && outcome.missed_video_ms.is_empty());
-    assert!(
+    ensure!(
         !has_missed_frames || outcome.first_shed_ms.is_some_and(|time_ms| time_ms <= 2000),
-        "{description}: first_shed_ms={:?}, expected at most 2000",
+        "first_shed_ms={:?}, expected at most 2000",
         outcome.first_shed_ms
     );
-    assert!(
-        outcome.restored_ms.is_some(),
-        "{description}: subscriptions stayed shed after the fault"
-    );
+    ensure!(outcome.restored_ms.is_some(), "subscriptions stayed shed after the fault");
+    Ok(())
 }
 
 #[test]
 fn slow_downlink_is_detected_for_any_load_capacity_and_queue() {
-    for seed in 1..=16 {
-        let (load, capacity_bps, outcome) = run_slow_downlink(seed, &SMALL_HOST_COUNTS);
-        assert_detection(&outcome, &format!("seed={seed} {load:?} capacity_bps={capacity_bps}"));
-    }
+    assert_failure_rates(&[SMALL_HOST_COUNTS], 16, |host_counts, seed| {
+        let (load, capacity_bps, outcome) = run_slow_downlink(seed, host_counts);
+        ensure_detection(&outcome).with_context(|| format!("{load:?} capacity_bps={capacity_bps}"))
+    });
 }
 
 #[test]
 fn audio_of_many_senders_is_complete_from_two_seconds_after_a_downlink_becomes_slow() {
-    for (queue_ms, video_bps) in [(25, 120_000), (100, 120_000), (300, 300_000)] {
+    let cases = [(25, 120_000), (100, 120_000), (300, 300_000)];
+    assert_failure_rates(&cases, 2, |&(queue_ms, video_bps), seed| {
         let load = Load {
             host_count: 12,
             video_count: 11,
@@ -219,20 +219,21 @@ fn audio_of_many_senders_is_complete_from_two_seconds_after_a_downlink_becomes_s
             queue_ms,
         };
         let (outcome, _) =
-            run_scenario(&load.format_scenario(&format_downlink_fault(1_960_000)), 1);
-        assert_detection(&outcome, &format!("{load:?}"));
-        let last_missed_ms = outcome.missed_audio_ms.iter().max();
-        assert!(last_missed_ms <= Some(&2000), "{load:?}: last_missed_ms={last_missed_ms:?}");
-        assert!(outcome.final_payload_bps >= 22 * 32_000, "{load:?}: {outcome:?}");
-    }
+            run_scenario(&load.format_scenario(&format_downlink_fault(1_960_000)), seed);
+        ensure_detection(&outcome)?;
+        ensure!(outcome.missed_audio_ms.iter().max() <= Some(&2000));
+        ensure!(outcome.final_payload_bps >= 22 * 32_000);
+        Ok(())
+    });
 }
 
 #[test]
 fn other_faults_are_no_slow_downlink() {
-    for seed in 1..=18 {
-        let (description, decrease_count) = run_other_fault(seed, &SMALL_HOST_COUNTS);
-        assert_eq!(decrease_count, 0, "{description}");
-    }
+    assert_failure_rates(&[SMALL_HOST_COUNTS], 18, |host_counts, seed| {
+        let (description, decrease_count) = run_other_fault(seed, host_counts);
+        ensure!(decrease_count == 0, "{description}");
+        Ok(())
+    });
 }
 
 #[test]
@@ -247,14 +248,13 @@ fn known_issue_slow_uplinks_of_all_hosts_read_as_slow_downlinks() {
         queue_ms: 600,
     };
     let text = load.format_scenario("kind.uplink_factor = 0.2, host_share = 1.0");
-    for seed in 1..=20 {
+    for seed in 1..=100 {
         assert_eq!(run_scenario(&text, seed).1, 0, "a downlink was estimated: seed={seed}");
     }
 }
 
 #[test]
-#[should_panic(expected = "video displaced the audio")]
-fn known_issue_a_slow_downlink_without_directors_silences_its_host() {
+fn a_slow_downlink_without_directors_keeps_its_audio() {
     let text = r#"
         duration = "5s"
         host_defaults = { queue = "600ms" }
@@ -279,7 +279,7 @@ fn slow_downlink_is_detected_in_sessions_of_up_to_40_hosts() {
         let description = format!("seed={seed} {load:?} capacity_bps={capacity_bps}");
         let (other_fault, decrease_count) = run_other_fault(seed, &ALL_HOST_COUNTS);
         println!("{description} {outcome:?}\n{other_fault} decrease_count={decrease_count}");
-        assert_detection(&outcome, &description);
+        ensure_detection(&outcome).context(description).unwrap();
         false_estimate_count += usize::from(decrease_count > 0);
     }
     // The journal has 5 in 270 runs.

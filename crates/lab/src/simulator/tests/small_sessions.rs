@@ -6,7 +6,7 @@ use super::*;
 
 #[test]
 fn small_session_with_excessive_limit_detects_its_bottleneck() {
-    let measure_freezes = |uplink_limit: &str| {
+    assert_failure_rates(&["12M", "100M"], 6, |uplink_limit, seed| {
         let text = format!(
             r#"
             duration = "20s"
@@ -15,15 +15,9 @@ fn small_session_with_excessive_limit_detects_its_bottleneck() {
             generator = {{ host_count = 3, change_interval = "0s", edit_interval = "0s" }}
             "#
         );
-        [1, 2, 3, 4, 5, 6]
-            .map(|seed| check_workload(&expand_text(&text, seed)).metrics.max_freeze_ms)
-    };
-    assert!(measure_freezes("12M").iter().all(|&freeze_ms| freeze_ms < 1000.0));
-    let freezes_ms = measure_freezes("100M");
-    assert!(
-        freezes_ms.iter().all(|&freeze_ms| freeze_ms < 1000.0),
-        "the bottleneck was detected late: freezes_ms={freezes_ms:?}"
-    );
+        ensure!(check_workload(&expand_text(&text, seed)).metrics.max_freeze_ms < 1000.0);
+        Ok(())
+    });
 }
 
 #[test]
@@ -64,15 +58,16 @@ fn slow_downlink_behind_the_only_link_is_detected_without_a_change_of_the_manife
         tracks."bob/camera" = { kind = "video", bitrate = "3M" }
         subscriptions.guest = ["alice/camera", "bob/camera"]
         "#;
-    for seed in 1..=3 {
+    assert_failure_rates(&[()], 3, |(), seed| {
         let metrics = check_workload(&expand_text(text, seed)).metrics;
-        assert!(metrics.shed_subscriptions > 0, "seed={seed}");
-        assert!(metrics.max_freeze_ms <= 2000.0, "seed={seed} {metrics:?}");
-    }
+        ensure!(metrics.shed_subscriptions > 0);
+        ensure!(metrics.max_freeze_ms <= 2000.0);
+        Ok(())
+    });
 }
 
-/// Asserts that `guest`, whose only sender has heavy jitter, is shed within `timeout_s` of a slow downlink.
-fn assert_shedding_behind_jitter(timeout_s: u64) {
+/// Fails unless `guest`, whose only sender has heavy jitter, is shed within `timeout_s` of a slow downlink.
+fn check_shedding_behind_jitter(timeout_s: &u64, seed: u64) -> anyhow::Result<()> {
     let sessions = r#"
         [[sessions]]
         hosts.alice.private = true
@@ -90,21 +85,19 @@ fn assert_shedding_behind_jitter(timeout_s: u64) {
         {sessions}"#,
         2 + timeout_s
     );
-    for seed in 1..=3 {
-        let metrics = check_workload(&expand_text(&text, seed)).metrics;
-        assert!(metrics.shed_subscriptions > 0, "nothing was shed: seed={seed}");
-    }
+    let metrics = check_workload(&expand_text(&text, seed)).metrics;
+    ensure!(metrics.shed_subscriptions > 0, "nothing was shed");
+    Ok(())
 }
 
 #[test]
 fn slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender() {
-    assert_shedding_behind_jitter(8);
+    assert_failure_rates(&[8], 3, check_shedding_behind_jitter);
 }
 
 #[test]
-#[should_panic(expected = "nothing was shed")]
-fn known_issue_jitter_at_the_only_sender_delays_the_detection_of_a_slow_downlink() {
-    assert_shedding_behind_jitter(2);
+fn jitter_at_the_only_sender_does_not_delay_the_detection_of_a_slow_downlink() {
+    assert_no_seed_fails(&[2], 10, check_shedding_behind_jitter);
 }
 
 #[test]

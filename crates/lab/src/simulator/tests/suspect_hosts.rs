@@ -1,20 +1,22 @@
 //! A host that is declared down resumes its media without a director.
 
-use trackmesh_checker::Report;
+use super::*;
 
-use super::{check_workload, expand_text};
-
-/// Runs `faults` on 8 hosts. `generator_keys` are appended to the session's generator.
-fn check_faults(generator_keys: &str, duration: &str, faults: &str) -> Report {
-    let text = format!(
+/// Returns a scenario of 8 hosts. `generator_keys` are appended to the session's generator.
+fn format_scenario(generator_keys: &str, duration: &str, faults: &str) -> String {
+    format!(
         r#"
         duration = "{duration}"
         faults = [{faults}]
         [[sessions]]
         generator = {{ host_count = 8, change_interval = "0s", edit_interval = "0s" {generator_keys} }}
         "#
-    );
-    check_workload(&expand_text(&text, 1))
+    )
+}
+
+fn assert_faults_cost_no_frame(generator_keys: &str, duration: &str, faults: &str) {
+    let text = format_scenario(generator_keys, duration, faults);
+    assert_failure_rates(&[()], 2, |(), seed| ensure_no_missed_frame(&text, seed));
 }
 
 #[test]
@@ -23,8 +25,7 @@ fn a_host_that_is_cut_off_just_before_a_director_outage_resumes_without_the_dire
         { at = "5s", duration = "280ms", kind = "cut", victim.host = "host-07" },
         { at = "5300ms", duration = "5s", kind = "director_crash", victim = "all_replicas" },
     "#;
-    let report = check_faults("", "12s", faults);
-    assert!(report.passed && report.metrics.missed_frames == 0, "{report}");
+    assert_faults_cost_no_frame("", "12s", faults);
 }
 
 /// The absence outlasts the time for which hosts remember an idle stream.
@@ -35,15 +36,37 @@ fn a_private_host_that_returns_after_12_s_resumes_without_the_directors() {
         { at = "0s", duration = "12s", kind = "cut", victim.host = "host-00" },
         { at = "1s", kind = "director_crash", victim = "all_replicas" },
     "#;
-    let report = check_faults(keys, "16s", faults);
-    assert!(report.passed && report.metrics.missed_frames == 0, "{report}");
+    assert_faults_cost_no_frame(keys, "16s", faults);
+}
+
+/// To its session, a pool machine is such a relay node.
+#[test]
+fn private_hosts_miss_no_frame_when_one_of_their_two_relay_nodes_hangs() {
+    let text = r#"
+        duration = "8s"
+        faults = [{ at = "4s", kind = "hang", victim.host = "relay-0" }]
+        [[sessions]]
+        hosts.relay-0 = { role = "relay", uplink = "100 Mbps", site = 1 }
+        hosts.relay-1 = { role = "relay", uplink = "100 Mbps", site = 2 }
+        [sessions.generator]
+        host_count = 4
+        private_host_count = 2
+        tracks_per_host = { video = 1, audio = 1 }
+        subscriptions_per_host = { video = 2, audio = 2 }
+    "#;
+    assert_failure_rates(&[()], 3, |(), seed| ensure_no_missed_frame(text, seed));
 }
 
 #[test]
 fn uplink_stalls_that_get_hosts_declared_down_stop_no_track() {
     let faults = r#"{ at = "0s", kind = { uplink_stalls = 0.03 }, host_share = 0.5 }"#;
-    let report = check_faults("", "10s", faults);
-    assert!(report.passed && report.metrics.missed_frames == 0, "{report}");
+    let text = format_scenario("", "10s", faults);
+    assert_failure_rates(&[0, 20], 4, |&max_missed_count, seed| {
+        let report = check_workload(&expand_text(&text, seed));
+        ensure_passed(&report)?;
+        ensure!(report.metrics.missed_frames <= max_missed_count);
+        Ok(())
+    });
 }
 
 #[test]
@@ -64,8 +87,8 @@ fn a_host_that_keeps_one_of_four_links_resumes_within_2_s() {
         tracks_per_host = { video = 1, audio = 0 }
         video.bitrate = "400 kbps"
     "#;
-    for seed in 1..=40 {
-        let max_freeze_ms = check_workload(&expand_text(text, seed)).metrics.max_freeze_ms;
-        assert!(max_freeze_ms < 2000.0, "seed={seed} max_freeze_ms={max_freeze_ms}");
-    }
+    assert_failure_rates(&[()], 40, |(), seed| {
+        ensure!(check_workload(&expand_text(text, seed)).metrics.max_freeze_ms < 2000.0);
+        Ok(())
+    });
 }

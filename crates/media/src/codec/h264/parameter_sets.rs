@@ -121,6 +121,13 @@ impl ParameterSetCache {
         access_unit.units.splice(..0, sets.cloned());
     }
 
+    /// Returns false also if the PPS of the NAL unit `slice` is not stored.
+    pub fn is_cabac_slice(&self, slice: &[u8]) -> bool {
+        let picture_set = read_leading_value(slice, 2).and_then(|id| self.picture_sets.get(&id));
+        let pps = picture_set.and_then(|(_, unit)| parse_picture_set(&self.context, unit));
+        pps.is_some_and(|pps| pps.entropy_coding_mode_flag)
+    }
+
     /// Returns `None` unless the first slice has a valid header and its sets are stored.
     pub fn parse_picture_order(&self, access_unit: &AccessUnit) -> Option<PictureOrder> {
         let slice = parse_unit(access_unit.find_first_slice()?);

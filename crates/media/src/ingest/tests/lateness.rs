@@ -1,14 +1,13 @@
 //! Input that gets a timestamp later than its capture must not pass the `clear` of its edit.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::codec::Codec;
-use crate::ingest::{IngestPipeline, IngestWarning, LatenessCandidates, StreamLateness};
+use crate::ingest::{IngestPipeline, IngestWarning, TrackFrame, VerifiedTimeline};
 use crate::test_frames::*;
 
 const SESSION_START_US: u64 = 1_800_000_000_000_000;
@@ -243,193 +242,134 @@ fn a_step_of_the_session_clock_moves_no_late_picture_past_a_clear() {
     assert_eq!(pictures.last().unwrap().2, 7 * SECOND_US);
 }
 
-fn build_candidates(predecessor: Option<StreamLateness>) -> LatenessCandidates {
-    LatenessCandidates { predecessor, records: Vec::from_iter(predecessor), ..Default::default() }
+/// One track, to which encoders connect one after another.
+#[derive(Default)]
+struct Track {
+    pipeline: IngestPipeline,
+    stored: Option<VerifiedTimeline>,
 }
 
-#[test]
-fn a_new_connection_keeps_the_lateness_only_of_an_encoder_whose_time_continues() {
-    let send_frames = |pipeline: &mut IngestPipeline, start_s: u64, transit_s: u64, lateness| {
-        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
-        let times_us = (start_s * SECOND_US..(start_s + 5) * SECOND_US).step_by(20_000);
-        let delays = times_us.map(|time_us| {
-            let now = SessionTimestamp(SESSION_START_US + time_us + transit_s * SECOND_US);
-            let frame = build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
-            pipeline.inherit_lateness(now, &frame, || build_candidates(lateness));
-            pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay.as_secs()
-        });
-        Vec::from_iter(delays)
-    };
-    let mut first = IngestPipeline::default();
-    send_frames(&mut first, 0, 0, None);
-    assert!(first.find_lateness(0).unwrap().is_punctual);
-    send_frames(&mut first, 5, 15, None);
-    first.take_warning();
-    send_frames(&mut first, 10, 15, None);
-    assert_eq!(first.take_warning(), Some(IngestWarning::LateEncoder));
-    // The encoder continues, falls further behind, catches up, restarts, or is another on the next day.
-    for (start_s, transit_s, expected_s) in
-        [(20, 15, 15), (20, 18, 18), (35, 0, 0), (1, 34, 0), (600, 86_400, 0)]
-    {
-        let mut second = IngestPipeline::default();
-        let delays_s = send_frames(&mut second, start_s, transit_s, first.find_lateness(0));
-        assert_eq!(delays_s.iter().min(), Some(&expected_s), "start_s={start_s}");
-    }
-}
-
-/// Sends audio that becomes 7 s late for `late_duration_us`, and then restarts the host. Its new
-/// connection has times that are lower by `wrap_us`. Returns the least delay that it adds.
-fn measure_inherited_delay_us(late_duration_us: u64, wrap_us: u64) -> u64 {
-    let create_pipeline = || {
-        let mut pipeline = IngestPipeline::default();
-        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
-        pipeline
-    };
-    let create_frame =
-        |time_us: u64| build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
-    let compute_arrival = |time_us: u64| {
-        let lateness_us = if time_us < 5 * SECOND_US { 0 } else { 7 * SECOND_US };
-        SessionTimestamp(SESSION_START_US + time_us + lateness_us)
-    };
-    let (mut first, mut second) = (create_pipeline(), create_pipeline());
-    let end_us = 5 * SECOND_US + late_duration_us;
-    for time_us in (0..end_us).step_by(20_000) {
-        first.handle_frame(compute_arrival(time_us), create_frame(time_us + wrap_us)).unwrap();
-    }
-    let delays_us = (end_us..end_us + 5 * SECOND_US).step_by(20_000).map(|time_us| {
-        let (now, frame) = (compute_arrival(time_us), create_frame(time_us));
-        second.inherit_lateness(now, &frame, || build_candidates(first.find_lateness(0)));
-        second.handle_frame(now, frame).unwrap().unwrap().added_delay.as_micros() as u64
-    });
-    delays_us.min().unwrap()
-}
-
-#[test]
-fn a_restart_keeps_lateness_that_has_just_begun() {
-    assert!(measure_inherited_delay_us(5 * SECOND_US, 0) >= 7 * SECOND_US);
-    let delay_us = measure_inherited_delay_us(SECOND_US / 2, 0);
-    assert!(delay_us >= 7 * SECOND_US, "the restart forgets the lateness");
-}
-
-#[test]
-fn a_restart_keeps_lateness_after_the_time_has_wrapped() {
-    let delay_us = measure_inherited_delay_us(5 * SECOND_US, (1 << 33) * SECOND_US / 90_000);
-    assert!(delay_us >= 7 * SECOND_US, "the restart forgets the lateness");
-}
-
-/// Connects to one track once for each item, which has the encoder's times and its transit in
-/// seconds. Returns the last added delay in seconds.
-fn measure_last_delay_s(has_same_source: bool, connections: &[(Range<i64>, i64)]) -> u64 {
-    let (mut records, mut added_delay) = (Vec::new(), Duration::ZERO);
-    for (times_s, transit_s) in connections {
-        let mut pipeline = IngestPipeline::default();
-        pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
-        for time_us in (times_s.start * 1_000_000..times_s.end * 1_000_000).step_by(20_000) {
+impl Track {
+    /// Sends the audio of `times_s` on the current connection, and returns the last frame.
+    fn send_frames(&mut self, times_s: Range<i64>, transit_s: i64) -> TrackFrame {
+        self.pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+        let times_us = (times_s.start * 1_000_000..times_s.end * 1_000_000).step_by(20_000);
+        let mut frames = Vec::from_iter(times_us.map(|time_us| {
             let arrival_us = time_us + transit_s * 1_000_000;
-            let now = SessionTimestamp(SESSION_START_US + arrival_us.cast_unsigned());
+            let now = SessionTimestamp(SESSION_START_US.strict_add_signed(arrival_us));
+            self.pipeline.handle_clock_reading(MonotonicTime(arrival_us), now);
+            self.pipeline.set_earlier_timeline(0, self.stored);
             let frame = build_frame(0, time_us, build_payload(Codec::Opus, 1));
-            pipeline.inherit_lateness(now, &frame, || LatenessCandidates {
-                predecessor: records.last().copied().filter(|_| has_same_source),
-                records: records.clone(),
-                other_records: Vec::new(),
-            });
-            added_delay = pipeline.handle_frame(now, frame).unwrap().unwrap().added_delay;
-        }
-        records.extend(pipeline.find_lateness(0));
+            let frame = self.pipeline.handle_frame(now, frame).unwrap().unwrap();
+            self.stored = self.pipeline.find_verified_timeline(0).or(self.stored);
+            frame
+        }));
+        frames.pop().unwrap()
     }
-    added_delay.as_secs_f64().round() as u64
+}
+
+/// Connects once for each item, which has the encoder's times and its transit in seconds. Returns
+/// the last added delay in seconds, or `None` if the last frame is unverified.
+fn measure_last_delay_s(connections: &[(Range<i64>, i64)]) -> Option<u64> {
+    let (mut track, mut delay_s) = (Track::default(), None);
+    for (times_s, transit_s) in connections {
+        track.pipeline = IngestPipeline::default();
+        let frame = track.send_frames(times_s.clone(), *transit_s);
+        delay_s = frame.is_verified.then(|| frame.added_delay.as_secs_f64().round() as u64);
+    }
+    delay_s
 }
 
 #[test]
-fn a_new_connection_states_lateness_that_arose_after_the_previous_one() {
-    let measure_delay_s = |connections: &[_]| measure_last_delay_s(false, connections);
-    assert_eq!(measure_delay_s(&[(0..20, 0), (20..25, 7)]), 7);
-    assert_eq!(measure_delay_s(&[(0..200, 0), (200..205, 100)]), 100);
-    assert_eq!(measure_delay_s(&[(0..20, 0), (25..27, 0), (30..35, 15)]), 15);
-    assert_eq!(measure_delay_s(&[(0..20, 0), (20..3_000, 0), (3_000..3_005, 5)]), 5);
+fn an_encoder_is_verified_if_the_host_saw_its_start_or_it_continues_a_verified_time() {
+    assert_eq!(measure_last_delay_s(&[(1..20, 0)]), Some(0));
+    assert_eq!(measure_last_delay_s(&[(100..120, 0)]), None);
+    assert_eq!(measure_last_delay_s(&[(1..20, 0), (1..5, 30)]), Some(0));
+    assert_eq!(measure_last_delay_s(&[(1..20, 0), (3_000..3_005, 0)]), Some(0));
+    assert_eq!(measure_last_delay_s(&[(100..120, 0), (120..125, 0)]), None);
     // The times of a new connection are negative from 13.3 hours on.
     let modulus_s = 95_444;
-    let second = (47_725 - modulus_s..47_730 - modulus_s, modulus_s + 7);
-    assert_eq!(measure_delay_s(&[(47_700..47_720, 0), second]), 7);
+    let wrapped = (47_725 - modulus_s..47_730 - modulus_s, modulus_s);
+    assert_eq!(measure_last_delay_s(&[(1..20, 0), wrapped]), Some(0));
 }
 
 #[test]
-fn encoders_that_alternate_on_a_track_keep_their_own_lateness() {
-    let connections = [(0..20, 0), (20..25, 4), (0..10, 30), (40..45, 4), (30..35, 30)];
-    for has_same_source in [false, true] {
-        let delays_s =
-            [2, 3, 4, 5].map(|count| measure_last_delay_s(has_same_source, &connections[..count]));
-        assert_eq!(delays_s, [4, 0, 4, 0]);
-    }
+fn a_restart_is_verified_after_a_short_run_with_lower_times() {
+    // The second connection may be the first encoder after a stall, but the third cannot be both.
+    let connections = [(0..1, 0), (2..20, 30), (2..20, 60)];
+    assert_eq!(measure_last_delay_s(&connections[..2]), None);
+    assert_eq!(measure_last_delay_s(&connections), Some(0));
+    assert_eq!(measure_last_delay_s(&[(0..1, 0), (2..3, 30), (3..20, 30)]), None);
 }
 
 #[test]
-fn a_restarted_encoder_inherits_no_lateness_of_a_punctual_one_or_from_another_address() {
-    for (run_time_s, lateness_s) in [(1, 0), (3, 0), (20, 0), (100, 0), (20, 7)] {
-        // The host misses the new encoder's first seconds.
-        for (pause_s, missed_s) in [(0, 0), (0, 3), (1, 20), (0, 100), (30, 200), (86_400, 0)] {
-            let connections = [
-                (0..run_time_s, 0),
-                (run_time_s..run_time_s + 1, lateness_s),
-                (missed_s..missed_s + 5, run_time_s + 1 + lateness_s + pause_s),
-            ];
-            assert_eq!(measure_last_delay_s(lateness_s == 0, &connections), 0, "{connections:?}");
+fn a_stall_of_any_length_between_connections_is_not_forgotten() {
+    for run_time_s in [2, 4, 20] {
+        for stall_s in [2, 15, 25, 700, 7_200] {
+            let connections = [(1..run_time_s, 0), (run_time_s..run_time_s + 5, stall_s)];
+            assert_eq!(measure_last_delay_s(&connections), None, "{connections:?}");
         }
     }
-    // The same encoder returns after 50 minutes, in which its clock has lost 1 s.
-    assert_eq!(measure_last_delay_s(true, &[(0..20, 0), (3_000..3_005, 1)]), 0);
+    assert_eq!(measure_last_delay_s(&[(0..20, 0), (20..25, 1)]), Some(1));
+    assert_eq!(measure_last_delay_s(&[(0..20, 0), (20..25, 1), (25..30, 2)]), None);
 }
 
 #[test]
-#[should_panic(expected = "the new encoder inherits lateness")]
-fn known_issue_another_encoder_with_a_later_time_inherits_lateness() {
-    let measure_delay_s = |missed_s, transit_s| {
-        measure_last_delay_s(true, &[(0..20, 0), (20..25, 7), (missed_s..missed_s + 5, transit_s)])
-    };
-    assert_eq!(measure_delay_s(20, 35), 0);
-    // One restarts unobserved, and one is a spare that has started 3 s after the first.
-    let delays_s = [measure_delay_s(40, 35), measure_delay_s(30, 3)];
-    assert_eq!(delays_s, [0, 0], "the new encoder inherits lateness");
+fn an_encoder_that_reconnects_with_a_backlog_is_verified_once_it_has_caught_up() {
+    let mut track = Track::default();
+    track.send_frames(0..20, 0);
+    track.pipeline = IngestPipeline::default();
+    assert!(!track.send_frames(20..22, 6).is_verified);
+    assert!(track.send_frames(28..30, 0).is_verified);
 }
 
 #[test]
-#[should_panic(expected = "the new connection forgets the lateness")]
-fn known_issue_a_stall_between_connections_that_exceeds_the_run_time_is_forgotten() {
-    assert_eq!(measure_last_delay_s(true, &[(0..20, 0), (20..25, 15)]), 15);
-    let delay_s = measure_last_delay_s(true, &[(0..20, 0), (20..25, 25)]);
-    assert_eq!(delay_s, 25, "the new connection forgets the lateness");
-}
-
-#[test]
-fn a_record_that_fits_better_reduces_no_lateness() {
-    // An encoder has run for 20 s, and is 1 s late.
-    let build_record = |started_at_s: u64| StreamLateness {
-        decode_time_us: 20_000_000,
-        captured_at: SessionTimestamp((started_at_s + 20) * SECOND_US),
-        arrived_at: SessionTimestamp((started_at_s + 21) * SECOND_US),
-        is_punctual: false,
-        run_time_us: 20_000_000,
-    };
-    let select_start_s = |transit_s: u64, own_s: &[u64], others_s: &[u64]| {
-        let [records, other_records] =
-            [own_s, others_s].map(|starts_s| starts_s.iter().copied().map(build_record).collect());
-        let candidates = LatenessCandidates { predecessor: None, records, other_records };
-        let now = SessionTimestamp((30 + transit_s) * SECOND_US);
-        candidates.select_record(now, 30_000_000).unwrap().captured_at.0 / SECOND_US - 20
-    };
-    // The first has lost 3 s more, and so has the transit of one that started 3 s after it.
-    for (own_s, others_s) in [(&[0][..], &[3][..]), (&[0, 3], &[]), (&[], &[0, 3])] {
-        assert_eq!(select_start_s(4, own_s, others_s), 0, "own_s={own_s:?}");
+fn another_encoder_inherits_no_lateness_and_needs_one_confirmation() {
+    // One has restarted unobserved, and one is a spare that has started 3 s after the first.
+    for (missed_s, transit_s) in [(40, 35), (30, 3)] {
+        let mut track = Track::default();
+        track.send_frames(0..20, 0);
+        assert_eq!(track.send_frames(20..25, 7).added_delay.as_secs(), 7);
+        track.pipeline = IngestPipeline::default();
+        assert!(!track.send_frames(missed_s..missed_s + 5, transit_s).is_verified);
+        track.pipeline.confirm_input();
+        for start_s in [missed_s + 5, missed_s + 10] {
+            let frame = track.send_frames(start_s..start_s + 5, transit_s);
+            assert!(frame.is_verified && frame.added_delay.is_zero(), "{frame:?}");
+            track.pipeline = IngestPipeline::default();
+        }
     }
-    assert_eq!(select_start_s(4, &[3], &[0]), 3);
-    assert_eq!(select_start_s(1, &[3], &[0]), 0);
 }
 
 #[test]
-fn a_spare_inherits_nothing_from_an_earlier_run_of_a_punctual_encoder() {
-    let measure_delay_s =
-        |transit_s| measure_last_delay_s(true, &[(0..33, 0), (0..22, 33), (55..60, transit_s)]);
-    assert_eq!(measure_delay_s(20), 0);
-    // The first run itself may return a little late.
-    assert_eq!(measure_delay_s(4), 4);
+fn a_confirmation_ends_the_lateness_of_a_pause_and_covers_no_later_stall() {
+    let mut track = Track::default();
+    track.send_frames(0..5, 0);
+    assert_eq!(track.send_frames(5..20, 15).added_delay.as_secs(), 15);
+    track.pipeline.take_warning();
+    track.send_frames(20..21, 15);
+    assert_eq!(track.pipeline.take_warning(), Some(IngestWarning::LateEncoder));
+    track.pipeline.confirm_input();
+    assert_eq!(track.send_frames(21..25, 15).added_delay.as_secs(), 0);
+    track.pipeline.confirm_input();
+    assert_eq!(track.send_frames(25..30, 19).added_delay.as_secs(), 4);
+}
+
+#[test]
+fn a_start_counts_although_its_frames_precede_the_join() {
+    let mut track = Track::default();
+    track.pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    let frame = build_frame(0, 0, build_payload(Codec::Opus, 1));
+    track.pipeline.discard_frame(MonotonicTime(0), &frame);
+    let frame = track.send_frames(20..25, 3);
+    assert_eq!((frame.is_verified, frame.added_delay.as_secs()), (true, 3));
+}
+
+#[test]
+fn a_time_that_steps_back_is_verified_only_if_it_restarts() {
+    let mut track = Track::default();
+    track.send_frames(0..100, 0);
+    assert!(track.send_frames(500..505, -400).is_verified);
+    assert!(!track.send_frames(50..55, 55).is_verified);
+    assert!(track.send_frames(1..5, 109).is_verified);
 }

@@ -27,8 +27,8 @@ fn format_host(index: usize, video_bps: u64, sent_percent: u64) -> String {
     )
 }
 
-/// Limits the downlink to 70% of its subscriptions, and asserts that it sheds in time.
-fn assert_early_shedding(seed: u64) {
+/// Limits the downlink to 70% of its subscriptions, and fails unless it sheds in time.
+fn check_early_shedding(seed: u64) -> anyhow::Result<()> {
     let mut random = derive_random(seed, "unused bitrate", 0);
     let host_count = *[6, 8, 12].choose(&mut random).unwrap();
     let sent_percent = random.random_range(55..=95);
@@ -61,18 +61,18 @@ fn assert_early_shedding(seed: u64) {
         outcome.first_shed_ms
     );
     println!("{description}");
-    assert!(outcome.first_shed_ms.is_some_and(|time_ms| time_ms <= 1500), "{description}");
-    assert!(last_missed_ms <= Some(&1500), "{description}");
-    assert_detection(&outcome, &description);
+    ensure!(outcome.first_shed_ms.is_some_and(|time_ms| time_ms <= 1500), "{description}");
+    ensure!(last_missed_ms <= Some(&1500), "{description}");
+    ensure_detection(&outcome)
 }
 
 #[test]
 fn downlink_below_the_declared_demand_sheds_before_it_overflows() {
-    (1..=8).for_each(assert_early_shedding);
+    assert_failure_rates(&[()], 8, |(), seed| check_early_shedding(seed));
 }
 
 #[test]
 #[ignore = "takes about 3 minutes; prints the cases of journal/downlink-estimator.md"]
 fn downlink_below_the_declared_demand_sheds_on_300_seeds() {
-    (1..=300).for_each(assert_early_shedding);
+    (1..=300).try_for_each(check_early_shedding).unwrap();
 }

@@ -1,0 +1,153 @@
+//! `trackmesh talk`: breaks, and talkback as subscriptions on the monitor bus.
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use clap::{Args, Subcommand};
+use trackmesh_protocol::api::{ChangeRequest, ManifestView, SubscriptionView};
+use trackmesh_protocol::manifest::{Bus, HostRole, Quality, TrackKind};
+use trackmesh_protocol::name::find_spelling;
+use trackmesh_protocol::operation::Operation;
+
+use super::connection::Connection;
+use super::manifest::{format_change, submit_change};
+
+#[derive(Args)]
+pub struct TalkArguments {
+    #[command(subcommand)]
+    command: TalkCommand,
+}
+
+#[derive(Subcommand)]
+enum TalkCommand {
+    /// Play a microphone in the headphones of exactly these hosts
+    Start {
+        #[arg(value_name = "HOST/TRACK")]
+        microphone: String,
+        /// The listeners
+        #[arg(required_unless_present = "all")]
+        hosts: Vec<String>,
+        /// Talk to all performers
+        #[arg(long, conflicts_with = "hosts")]
+        all: bool,
+    },
+    /// Remove a microphone from all monitor buses
+    Stop {
+        #[arg(value_name = "HOST/TRACK")]
+        microphone: String,
+    },
+    /// Take audio off all broadcasts, while its subscribers still hear it
+    Break {
+        /// [default: all, including those that are added during the break]
+        hosts: Vec<String>,
+    },
+    /// Return audio to the broadcasts; that of an encoder returns after its `max_input_delay`
+    Resume {
+        /// [default: all]
+        hosts: Vec<String>,
+    },
+}
+
+pub async fn run_talk_command(
+    connection: &Connection,
+    TalkArguments { command }: TalkArguments,
+) -> anyhow::Result<ExitCode> {
+    let session = &connection.resolve_session().await?;
+    let manifest = connection.client.get_manifest(session).await?;
+    let operations = match command {
+        TalkCommand::Start { microphone, hosts, all } => {
+            let performers = list_performers(&manifest);
+            let listeners =
+                if all { performers } else { resolve_names("host", &hosts, &performers)? };
+            set_listeners(&manifest, microphone, listeners)?
+        }
+        TalkCommand::Stop { microphone } => set_listeners(&manifest, microphone, BTreeSet::new())?,
+        TalkCommand::Break { hosts } => {
+            build_break_operations(hosts, |host| Operation::StartBreak { host })
+        }
+        TalkCommand::Resume { hosts } => {
+            build_break_operations(hosts, |host| Operation::EndBreak { host })
+        }
+    };
+    if operations.is_empty() {
+        let result = serde_json::json!({ "operations": [], "version": manifest.version });
+        return connection.output.print_result(&result, |_| "Nothing to change\n".to_owned());
+    }
+    let report = submit_change(connection, session, ChangeRequest::from(operations), false).await?;
+    connection.output.print_result(&report, format_change)
+}
+
+fn build_break_operations(
+    hosts: Vec<String>,
+    build_operation: fn(Option<String>) -> Operation,
+) -> Vec<Operation> {
+    if hosts.is_empty() {
+        return vec![build_operation(None)];
+    }
+    hosts.into_iter().map(Some).map(build_operation).collect()
+}
+
+/// A host that has the microphone on its program already hears it, and keeps it there.
+fn set_listeners(
+    manifest: &ManifestView,
+    microphone: String,
+    mut listeners: BTreeSet<&str>,
+) -> anyhow::Result<Vec<Operation>> {
+    let mut tracks = resolve_names("track", &[microphone], &list_audio_tracks(manifest))?;
+    let track = tracks.pop_first().expect("one name resolves to one track");
+    listeners.remove(get_publisher(track));
+    let is_airing = !listeners.is_empty()
+        && !manifest.hosts_in_break.iter().any(|host| host == get_publisher(track));
+    let mut operations = Vec::new();
+    for entry in manifest.subscriptions.iter().filter(|entry| entry.track == track) {
+        match (listeners.remove(&*entry.host), entry.bus, entry.standby) {
+            (true, _, true) => {
+                operations.push(build_subscription(&entry.host, track, entry.priority))
+            }
+            (false, Bus::Monitor, false) => operations.push(build_removal(entry)),
+            (_, Bus::Program, _) if is_airing => {
+                eprintln!("Warning: track={track:?} is also on air at host={:?}.", entry.host)
+            }
+            _ => {}
+        }
+    }
+    operations.extend(listeners.into_iter().map(|host| build_subscription(host, track, 0)));
+    Ok(operations)
+}
+
+fn build_subscription(host: &str, track: &str, priority: i32) -> Operation {
+    let (host, track, quality) = (host.to_owned(), track.to_owned(), Quality::default());
+    Operation::Subscribe { host, track, priority, standby: false, quality, bus: Some(Bus::Monitor) }
+}
+
+fn build_removal(entry: &SubscriptionView) -> Operation {
+    Operation::Unsubscribe { host: entry.host.clone(), track: entry.track.clone() }
+}
+
+fn get_publisher(track: &str) -> &str {
+    track.split_once('/').map_or(track, |(host, _)| host)
+}
+
+fn list_performers(manifest: &ManifestView) -> BTreeSet<&str> {
+    let performers = manifest.hosts.iter().filter(|view| view.role == HostRole::Performer);
+    performers.map(|view| &*view.host).collect()
+}
+
+fn list_audio_tracks(manifest: &ManifestView) -> BTreeSet<&str> {
+    let tracks = manifest.tracks.iter().filter(|view| view.kind == TrackKind::Audio);
+    tracks.map(|view| &*view.track).collect()
+}
+
+/// Returns the stored spelling of each of `names`.
+fn resolve_names<'a>(
+    parameter: &str,
+    names: &[String],
+    choices: &BTreeSet<&'a str>,
+) -> anyhow::Result<BTreeSet<&'a str>> {
+    let resolve_name = |name: &String| {
+        let choice = choices.get(find_spelling(name, choices.iter().copied())).copied();
+        choice.with_context(|| format!("{parameter}={name:?} must be one of {choices:?}"))
+    };
+    names.iter().map(resolve_name).collect()
+}

@@ -1,0 +1,195 @@
+//! Distrusts a state that has lost commands, until an administrator has confirmed it.
+//!
+//! The lost commands may have revoked any credential and admitted any process, and only a person can
+//! know. Until then the earlier credentials are suspended and no edit is `accepted`. Hosts are told
+//! that the replica is unavailable, so their media continues. See `journal/restore-confirmation.md`.
+
+use std::sync::Arc;
+
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+use trackmesh_protocol::control::{Checkpoint, Rejection, RetainedState, SessionUpdate};
+use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::keys::SecretHash;
+use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::validation::InvalidValue;
+
+use super::{Audience, CrewToken, DirectorState, Outcome, Quirk, Session, SessionId};
+use crate::{Command, CommandError, HostCredentials, Response, RulesVersion};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Suspension {
+    /// The tokens and invitations that await the confirmation; `None` if none is due.
+    hashes: Option<OrdSet<SecretHash>>,
+    /// The latest suspension or confirmation, which covers each loss before this time.
+    changed_at: SessionTimestamp,
+}
+
+impl DirectorState {
+    /// Prepares the state of a backup for a new group, whose start begins an epoch of each session.
+    pub fn mark_restored(&mut self) {
+        self.is_restored = true;
+        self.migrate_state(RulesVersion::CURRENT);
+    }
+
+    pub fn is_restore_unconfirmed(&self) -> bool {
+        self.suspension.hashes.is_some()
+    }
+
+    pub(crate) fn is_suspended(&self, hash: &SecretHash) -> bool {
+        self.suspension.hashes.as_ref().is_some_and(|hashes| hashes.contains(hash))
+    }
+
+    pub fn list_suspended_tokens(&self) -> impl Iterator<Item = &CrewToken> {
+        self.tokens.iter().filter(|(hash, _)| self.is_suspended(hash)).map(|(_, token)| token)
+    }
+
+    /// Lists the names of the hosts of `session` whose invitations are suspended.
+    pub fn list_suspended_hosts(&self, session: &Session) -> Vec<String> {
+        let invitations = (session.invitations.iter()).filter(|(id, it)| {
+            self.is_suspended(&it.hash) && !session.pool_relays.contains_key(*id)
+        });
+        invitations.map(|(host, _)| session.manifest.hosts[host].name.clone()).collect()
+    }
+
+    /// Fails if the host with `invitation_hash` must wait for the confirmation.
+    pub(crate) fn check_invitation(&self, invitation_hash: &SecretHash) -> Result<(), Rejection> {
+        if self.is_suspended(invitation_hash) { Err(create_suspension_rejection()) } else { Ok(()) }
+    }
+
+    pub(crate) fn suspend_credentials(&mut self) {
+        let invitations = self.sessions.values().flat_map(|session| session.invitations.values());
+        let hashes =
+            invitations.map(|invitation| invitation.hash).chain(self.tokens.keys().copied());
+        self.set_suspended_hashes(Some(hashes.collect()));
+    }
+
+    pub(super) fn confirm_restore(&mut self) {
+        if self.is_restore_unconfirmed() {
+            self.set_suspended_hashes(None);
+        }
+    }
+
+    fn set_suspended_hashes(&mut self, hashes: Option<OrdSet<SecretHash>>) {
+        for id in Vec::from_iter(self.sessions.keys().copied()) {
+            Arc::make_mut(&mut self.sessions[&id]).is_restore_unconfirmed = hashes.is_some();
+        }
+        self.suspension = Suspension { hashes, changed_at: self.clock_floor };
+    }
+
+    /// Lists the sessions with a host that could reveal the loss of an update.
+    pub fn list_witness_sessions(&self) -> impl Iterator<Item = SessionId> {
+        let sessions = self.sessions.values();
+        (sessions.filter(|session| session.members.values().any(|it| it.status.is_joined())))
+            .map(|session| session.id)
+    }
+
+    /// Call it for each action for which [`crate::Action::revokes_tokens`] holds.
+    pub(super) fn announce_token_revocation(&mut self, command: &Command) {
+        if command.rules_version.has_quirk(Quirk::UnwitnessedRevocations) {
+            return;
+        }
+        for id in Vec::from_iter(self.list_witness_sessions()) {
+            let outcome = self.update_session(command, id, |session| {
+                session.announce_revocation();
+                Ok(Response::Done)
+            });
+            outcome.expect("the session exists");
+        }
+    }
+
+    /// Starts an epoch if `host` has applied an update that the session `id` has lost. All sessions
+    /// share the log, so that suspends the whole group, unless an earlier suspension covers the loss.
+    pub(super) fn record_rollback(
+        &mut self,
+        command: &Command,
+        id: SessionId,
+        host: HostId,
+        checkpoint: &Checkpoint,
+        has_conflicting_update: bool,
+    ) -> Outcome {
+        let mut has_lost_update = false;
+        let outcome = self.update_session(command, id, |session| {
+            has_lost_update = session.is_behind_host(host, checkpoint, has_conflicting_update);
+            if has_lost_update {
+                session.start_epoch_after(checkpoint);
+            }
+            Ok(Response::Done)
+        });
+        if has_lost_update
+            && checkpoint.timestamp >= self.suspension.changed_at
+            && !command.rules_version.has_quirk(Quirk::AssumedProcesses)
+        {
+            self.suspend_credentials();
+        }
+        outcome
+    }
+
+    /// Returns the outcome of a join whose invitation is suspended, also by its own evidence.
+    pub(super) fn suspend_join(
+        &mut self,
+        command: &Command,
+        id: SessionId,
+        credentials: &HostCredentials,
+        retained: Option<&RetainedState>,
+    ) -> Option<Outcome> {
+        if let Some(RetainedState { checkpoint, .. }) = retained
+            && !command.rules_version.has_quirk(Quirk::AssumedProcesses)
+            && let Some(Ok(host)) = self.sessions[&id].authenticate_host(None, credentials)
+            && self.sessions[&id].is_behind_host(host, checkpoint, false)
+        {
+            let outcome = self.record_rollback(command, id, host, checkpoint, false);
+            return self.is_suspended(&credentials.invitation_hash).then_some(outcome);
+        }
+        let rejection = self.check_invitation(&credentials.invitation_hash).err()?;
+        Some(Err(CommandError::JoinRejected(rejection)))
+    }
+
+    /// Replaces the tokens and invitations of this backup by those of `later`, a state of the same
+    /// group. A session or host that only one of the two states has keeps none.
+    pub fn replace_credentials(&mut self, later: &Self) -> Result<(), InvalidValue> {
+        if later.clock_floor < self.clock_floor {
+            let reason = format!("precedes that of the backup, {}", self.clock_floor);
+            return Err(InvalidValue::new("timestamp_us", later.clock_floor.0, reason));
+        }
+        (self.clock_floor, self.tokens) = (later.clock_floor, later.tokens.clone());
+        let backup = self.clone();
+        // A session that was created again under the same name is another one.
+        let find_later_session = |session: &Session| {
+            later.get_session(session.id).filter(|other| other.created_at == session.created_at)
+        };
+        self.remove_tokens(|token| {
+            token.role.get_session().is_some_and(|name| {
+                backup.find_session(name).and_then(|session| find_later_session(session)).is_none()
+            })
+        });
+        for (id, session) in &backup.sessions {
+            let invitations = session.manifest.hosts.iter().filter_map(|(host_id, host)| {
+                let later_session = find_later_session(session)?;
+                let later_id = later_session.manifest.find_host(&host.name)?;
+                Some((*host_id, later_session.invitations.get(&later_id)?.clone()))
+            });
+            Arc::make_mut(&mut self.sessions[id]).invitations = Arc::new(invitations.collect());
+        }
+        Ok(())
+    }
+}
+
+impl Session {
+    /// Sends all hosts an empty update, so that each can reveal a rollback to an earlier state.
+    pub(super) fn announce_revocation(&mut self) {
+        if !self.has_quirk(Quirk::UnwitnessedRevocations) {
+            self.log_update(Audience::All, SessionUpdate::EditsChanged(Vec::new()));
+        }
+    }
+
+    /// Returns the rejection of an incarnation that an epoch has ended. `Expired` would stop the media
+    /// of a host that cannot join again yet.
+    pub(crate) fn create_expiry_rejection(&self) -> Rejection {
+        if self.is_restore_unconfirmed { create_suspension_rejection() } else { Rejection::Expired }
+    }
+}
+
+fn create_suspension_rejection() -> Rejection {
+    Rejection::Unavailable(CommandError::RestoreUnconfirmed.to_string())
+}

@@ -1,0 +1,49 @@
+//! Calls `rust_h264`, and detects the truncated frames that it accepts. See `journal/codec-choice.md`.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use anyhow::{Context, anyhow, bail, ensure};
+use rust_h264::decoder::Decoder;
+use trackmesh_protocol::stage::PictureSize;
+
+use crate::picture::{Picture, PictureView, SUBSAMPLING};
+
+/// Must follow each CABAC slice. A complete slice ends before it. A truncated one would continue with
+/// zeros, whereas ones soon put the arithmetic decoder at the top of its range, which ends the slice.
+pub(super) const CABAC_SUFFIX: [u8; 512] = [0xff; 512];
+
+/// Half a macroblock, so that one sample of each is beyond the reach of the deblocking filter.
+const SAMPLE_INTERVAL: usize = 8;
+
+pub(super) fn decode_picture(
+    decoder: &mut Decoder,
+    access_unit: &[u8],
+    size: PictureSize,
+) -> anyhow::Result<Picture> {
+    for unit in rust_h264::nal::parse_annex_b(access_unit) {
+        // In builds with overflow checks, a motion vector that reads the suffix panics.
+        let result = catch_unwind(AssertUnwindSafe(|| decoder.decode_nal(&unit)));
+        result.map_err(|_| anyhow!("a slice has a value that is out of range"))??;
+    }
+    let frame = decoder.flush().context("the frame has no picture")?;
+    let decoded = PictureSize { width: frame.width, height: frame.height };
+    ensure!(decoded == size, "the picture has size={decoded}, but its SPS {size}");
+    let picture = Picture { size, planes: [frame.y, frame.u, frame.v] };
+    if let Some([x, y]) = find_undecoded_pixel(picture.get_view()) {
+        bail!("the frame lacks the macroblock at x={x}, y={y}");
+    }
+    Ok(picture)
+}
+
+/// Finds a pixel that is still zero in all planes. No RGB color has that value.
+fn find_undecoded_pixel(picture: PictureView) -> Option<[usize; 2]> {
+    let iter_offsets = |length: u32| {
+        let last = length as usize - 1;
+        (SAMPLE_INTERVAL / 2..last).step_by(SAMPLE_INTERVAL).chain([last])
+    };
+    let PictureSize { width, height } = picture.size;
+    iter_offsets(height).flat_map(|y| iter_offsets(width).map(move |x| [x, y])).find(|[x, y]| {
+        let mut divisors = SUBSAMPLING.iter().map(|it| *it as usize).enumerate();
+        divisors.all(|(index, divisor)| picture.get_row(index, y / divisor)[x / divisor] == 0)
+    })
+}

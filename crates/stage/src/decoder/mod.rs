@@ -1,0 +1,185 @@
+//! Decodes access units to pictures, in decode order.
+
+mod backend;
+mod builtin;
+mod libavcodec;
+mod recovery;
+
+use anyhow::{Context, ensure};
+use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, SeqParameterSet};
+use h264_reader::nal::{NalHeader, UnitType};
+use trackmesh_media::codec::h264::{
+    AccessUnit, ParameterSetCache, VideoFormat, parse_sequence_set, strip_start_code,
+};
+
+use self::backend::Codec;
+pub use self::backend::{DecodedPicture, DecoderBackend};
+pub use self::recovery::Recovery;
+use crate::display::{DisplayFormat, DisplayMessages};
+
+const START_CODE: [u8; 3] = [0, 0, 1];
+
+/// A picture with what its access unit says about showing it.
+pub struct SourcePicture {
+    pub samples: DecodedPicture,
+    pub format: DisplayFormat,
+    pub messages: DisplayMessages,
+}
+
+pub enum DecoderOutput {
+    NoPicture,
+    /// The picture was not required.
+    Omitted,
+    Picture(SourcePicture),
+}
+
+/// How many pictures can precede one in decode order and follow it in presentation order.
+#[derive(Clone, Copy)]
+pub enum ReorderDepth {
+    Declared(usize),
+    /// The SPS does not say, but allows this many.
+    AtMost(usize),
+}
+
+pub struct Decoder {
+    codec: Codec,
+    sps: Option<SeqParameterSet>,
+    sets: ParameterSetCache,
+    /// The values of `frame_num` that show that no reference picture was lost.
+    next_frame_numbers: Option<[u32; 2]>,
+    messages: DisplayMessages,
+    /// The NAL units that `codec` gets with the next picture.
+    input: Vec<u8>,
+}
+
+impl Decoder {
+    pub fn new(backend: DecoderBackend) -> anyhow::Result<Self> {
+        Ok(Self {
+            codec: backend.create_codec()?,
+            sps: None,
+            sets: ParameterSetCache::default(),
+            next_frame_numbers: None,
+            messages: DisplayMessages::default(),
+            input: Vec::new(),
+        })
+    }
+
+    /// Returns a decoder that can continue with `recovery_point`. Until the stream has recovered,
+    /// its pictures are partly black. See `AccessUnit::build_black_references` for `references`.
+    pub fn with_black_references(
+        backend: DecoderBackend,
+        recovery_point: &AccessUnit,
+        references: Option<u64>,
+    ) -> anyhow::Result<Self> {
+        let references = recovery_point.build_black_references(references);
+        let mut decoder = Self::new(backend)?;
+        for picture in references.context("decoding cannot start at this H.264 recovery point")? {
+            decoder.decode_picture(&picture, false)?;
+        }
+        Ok(decoder)
+    }
+
+    pub fn get_reorder_depth(&self) -> ReorderDepth {
+        let Some(sps) = &self.sps else { return ReorderDepth::Declared(0) };
+        let depth = VideoFormat::from(sps).reorder_depth as usize;
+        match sps.vui_parameters.as_ref().and_then(|vui| vui.bitstream_restrictions.as_ref()) {
+            Some(_) => ReorderDepth::Declared(depth),
+            None => ReorderDepth::AtMost(depth),
+        }
+    }
+
+    /// Unless `is_required`, the picture is decoded only if later ones may refer to it.
+    pub fn decode_picture(
+        &mut self,
+        access_unit: &AccessUnit,
+        is_required: bool,
+    ) -> anyhow::Result<DecoderOutput> {
+        self.check_frame_number(access_unit)?;
+        self.messages.start_picture(access_unit.is_keyframe());
+        let mut needs_decoding = false;
+        let bytes = access_unit.to_annex_b();
+        for unit in openh264::nal_units(&bytes).filter_map(strip_start_code) {
+            let Some(header) = unit.first().and_then(|it| NalHeader::new(*it).ok()) else {
+                continue;
+            };
+            let mut suffix: &[u8] = &[];
+            match header.nal_unit_type() {
+                UnitType::SeqParameterSet => self.sps = Some(parse_supported_format(unit)?),
+                UnitType::PicParameterSet => {}
+                UnitType::SliceLayerWithoutPartitioningIdr
+                | UnitType::SliceLayerWithoutPartitioningNonIdr
+                    if is_required || header.nal_ref_idc() > 0 =>
+                {
+                    needs_decoding = true;
+                    if matches!(self.codec, Codec::Builtin(_)) && self.sets.is_cabac_slice(unit) {
+                        suffix = &builtin::CABAC_SUFFIX;
+                    }
+                }
+                UnitType::SEI => {
+                    self.messages.record_unit(unit);
+                    continue;
+                }
+                _ => continue,
+            }
+            for bytes in [&START_CODE, unit, suffix] {
+                self.input.extend(bytes);
+            }
+        }
+        if !access_unit.has_picture() {
+            return Ok(DecoderOutput::NoPicture);
+        }
+        let sps = self.sps.as_ref().context("the H.264 stream has a picture before its SPS")?;
+        if !needs_decoding {
+            return Ok(DecoderOutput::Omitted);
+        }
+        let samples = self.codec.decode_picture(&std::mem::take(&mut self.input), sps);
+        let samples = samples.context("the H.264 stream is damaged")?;
+        if !is_required {
+            return Ok(DecoderOutput::Omitted);
+        }
+        let (format, messages) = (DisplayFormat::from(sps), self.messages.clone());
+        Ok(DecoderOutput::Picture(SourcePicture { samples, format, messages }))
+    }
+
+    /// Both codecs would predict from an older picture in place of a lost one.
+    fn check_frame_number(&mut self, access_unit: &AccessUnit) -> anyhow::Result<()> {
+        self.sets.store_sets(access_unit);
+        if !access_unit.has_picture() {
+            return Ok(());
+        }
+        let order = self.sets.parse_picture_order(access_unit);
+        let next = order.and_then(|order| order.next_frame_numbers);
+        let expected = std::mem::replace(&mut self.next_frame_numbers, next);
+        if let Some((order, expected)) = order.zip(expected).filter(|_| !access_unit.is_keyframe())
+        {
+            let frame_num = order.frame_number;
+            ensure!(
+                expected.contains(&frame_num),
+                "the H.264 stream lacks a reference picture before frame_num={frame_num}"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn parse_supported_format(unit: &[u8]) -> anyhow::Result<SeqParameterSet> {
+    let sps = parse_sequence_set(unit)
+        .context("the H.264 stream has an invalid SPS, or more pixels than 8192x4352")?;
+    let chroma = &sps.chroma_info;
+    ensure!(
+        sps.frame_mbs_flags == FrameMbsFlags::Frames,
+        "the H.264 stream is interlaced, not progressive 8-bit 4:2:0; deinterlace it in the encoder"
+    );
+    let bit_depth = 8 + chroma.bit_depth_luma_minus8.max(chroma.bit_depth_chroma_minus8);
+    ensure!(
+        chroma.chroma_format == ChromaFormat::YUV420 && bit_depth == 8,
+        "the H.264 stream with chroma_format={:?} and bit_depth={bit_depth} is not progressive \
+         8-bit 4:2:0; set the encoder's pixel format to yuv420p or NV12",
+        chroma.chroma_format,
+    );
+    ensure!(
+        !chroma.qpprime_y_zero_transform_bypass_flag,
+        "the H.264 stream is lossless, which is not supported; set a bitrate in the encoder"
+    );
+    Ok(sps)
+}

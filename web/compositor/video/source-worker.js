@@ -1,3 +1,0 @@
-import { serveVideoSource } from "./source.js";
-
-serveVideoSource(self);

@@ -1,0 +1,138 @@
+// One source at a large size, on which the user drags a mask.
+
+import { createElement, positionElement } from "../../common/dom.js";
+import { listClearableEdits } from "../analysis.js";
+import { createButton, createWriteButton } from "../buttons.js";
+import { createBox, renderChildren } from "../elements.js";
+import { getTallies } from "../tally.js";
+import { describeOperation } from "../views/edits.js";
+import { createPrivacyButtons } from "../views/source-cards.js";
+import { describeMissingPicture } from "./tiles.js";
+
+/** @import { Region } from "../../common/protocol.js" */
+
+const MAX_PICTURE_SIZE = 1280;
+/** A shorter drag is a click. */
+const MIN_DRAG_PIXELS = 4;
+
+/**
+ * @param {import("../session.js").Session} session
+ * @param {import("./player.js").Player} player
+ * @param {string} track
+ * @param {() => void} handleClose
+ */
+export function createMaskEditor(session, player, track, handleClose) {
+  const preview = player.addPreview(track, MAX_PICTURE_SIZE);
+  const outline = createBox("outline");
+  /** Has exactly the bounds of the picture. */
+  const surface = createBox("surface", preview.element, outline);
+  const placeholder = createBox("hint");
+  const [privacyButtons, editList] = [createBox("fields"), createBox("toolbar")];
+  /** @type {Region | undefined} In fractions of the whole source, so that a new crop does not move it. */
+  let mask;
+
+  async function applyMask() {
+    const submitted = mask;
+    if (!submitted) throw new Error("Drag over the picture first");
+    const { verdict } = await session.submitEdit(track, { type: "mask", ...submitted });
+    if (verdict !== "refused" && mask === submitted) mask = undefined;
+  }
+
+  /**
+   * Returns the source's point under the pointer, or the nearest one that is shown.
+   *
+   * @param {PointerEvent} event
+   * @param {Region} shown
+   */
+  function findSourcePoint({ clientX, clientY }, shown) {
+    const bounds = surface.getBoundingClientRect();
+    const clamp = (/** @type {number} */ fraction) => Math.max(0, Math.min(1, fraction));
+    return {
+      x: shown.x + shown.width * clamp((clientX - bounds.x) / bounds.width),
+      y: shown.y + shown.height * clamp((clientY - bounds.y) / bounds.height),
+    };
+  }
+
+  // A drag may start beside the picture, so that it reaches the edge.
+  const viewport = createBox("viewport", placeholder, surface);
+  viewport.onpointerdown = (press) => {
+    if (!preview.geometry || session.isReadOnly || press.button !== 0) return;
+    const start = findSourcePoint(press, preview.geometry.region);
+    viewport.setPointerCapture(press.pointerId);
+    viewport.onlostpointercapture = () => (viewport.onpointermove = null);
+    viewport.onpointermove = (move) => {
+      const distance = Math.hypot(move.clientX - press.clientX, move.clientY - press.clientY);
+      if (!preview.geometry || distance < MIN_DRAG_PIXELS) return;
+      const end = findSourcePoint(move, preview.geometry.region);
+      const [width, height] = [Math.abs(end.x - start.x), Math.abs(end.y - start.y)];
+      const [x, y] = [Math.min(start.x, end.x), Math.min(start.y, end.y)];
+      mask = width > 0 && height > 0 ? { x, y, width, height } : undefined;
+    };
+  };
+
+  let animationFrame = requestAnimationFrame(function followPicture() {
+    animationFrame = requestAnimationFrame(followPicture);
+    const { geometry } = preview;
+    outline.hidden = !mask || !geometry;
+    if (!geometry) return;
+    surface.style.setProperty("--aspect-ratio", String(geometry.aspectRatio));
+    const { x, y, width, height } = geometry.region;
+    if (!mask) return;
+    positionElement(outline, {
+      x: (mask.x - x) / width,
+      y: (mask.y - y) / height,
+      width: mask.width / width,
+      height: mask.height / height,
+    });
+  });
+
+  function update() {
+    const { edits, status } = session.state;
+    const tally = getTallies(session.state).get(track);
+    if (!tally) return handleClose();
+    placeholder.textContent = describeMissingPicture(session, track);
+    renderChildren(privacyButtons, [tally.removals, tally.isRemoved, tally.exposedAt], () =>
+      createPrivacyButtons(session, track, "video", tally),
+    );
+    const regionEdits = listClearableEdits(edits, status.timestamp_us).filter(
+      (edit) => edit.track === track && "x" in edit.operation,
+    );
+    renderChildren(editList, regionEdits, () =>
+      regionEdits.map((edit) =>
+        createWriteButton(
+          session,
+          `Clear ${describeOperation(edit.operation)}`,
+          () => session.clearEdits([edit]),
+          { ariaLabel: `Clear edit ${edit.id}`, title: `By ${edit.author}` },
+        ),
+      ),
+    );
+  }
+
+  const element = createElement(
+    "section",
+    { className: "mask-editor", ariaLabel: "Mask editor" },
+    createBox(
+      "row",
+      createElement("strong", {}, track),
+      privacyButtons,
+      createButton("Close", handleClose),
+    ),
+    viewport,
+    createBox(
+      "toolbar",
+      createWriteButton(session, "Apply mask", applyMask, { className: "primary" }),
+      createBox("hint", "Drag over what must not air. The mask is black, and does not move."),
+    ),
+    editList,
+  );
+  return {
+    element,
+    update,
+    close() {
+      cancelAnimationFrame(animationFrame);
+      player.removePreview(preview);
+      element.remove();
+    },
+  };
+}

@@ -1,0 +1,175 @@
+/** @import { CaptureSource, EncoderSink, PublisherMode, PublisherSettings, PublisherStatus, RawFrame } from "./messages.js" */
+import { OpusEncoder, copyChannels } from "./audio-encoder.js";
+import { CaptureClock } from "./capture-clock.js";
+import { PublishConnection } from "./connection.js";
+import { receiveFrames } from "./frame-source.js";
+import { RateControl } from "./rate-control.js";
+import { H264Encoder } from "./video-encoder.js";
+
+/** A device that sends nothing for this long has failed. */
+const SIGNAL_TIMEOUT_MS = 2000;
+/** A track that ends sends black for this long, so that no subscriber holds its last picture. */
+const CLOSE_DELAY_MS = 1000;
+/** A display that has sent no frame for this long still showed its last picture that long ago. */
+const STILL_PICTURE_AGE_MS = 150;
+/** Frames are skipped, before they are encoded, while the connection has a greater backlog. */
+const MAX_BACKLOG_MS = { video: 120, audio: 400 };
+/** The page reports congestion at this share of the bitrate or below. */
+const CONGESTED_SHARE = 0.5;
+
+/** Takes the frames of one source through an encoder to the host. */
+export class CapturePipeline {
+  bitrateBps;
+  #connection;
+  #encoder;
+  #rateControl = new RateControl();
+  /** @type {PublisherMode} */
+  #mode = "off";
+  /** Only what was captured at or after this time is published. */
+  #liveSinceMs = Infinity;
+  /** @type {ReadableStreamDefaultReader<RawFrame> | null} */
+  #reader = null;
+  /** @type {VideoFrame | null} The latest frame of a display. */
+  #stillPicture = null;
+  #lastFrameAtMs = -Infinity;
+  #lastActiveAtMs = -Infinity;
+  /** @type {string | null} */
+  #encoderError = null;
+  #peak = 0;
+  #wasHidden = true;
+
+  /** @param {PublisherSettings} settings */
+  constructor(settings) {
+    this.bitrateBps = settings.bitrateBps;
+    /** @type {EncoderSink} */
+    const sink = {
+      onChunk: (chunk, capturedAtMs) => {
+        this.#encoderError = null;
+        this.#connection.sendChunk(chunk, capturedAtMs);
+      },
+      onError: (error) => (this.#encoderError = error.message),
+    };
+    const encoder = settings.kind === "video" ? new H264Encoder(sink) : new OpusEncoder(sink);
+    this.#encoder = encoder;
+    this.#connection = new PublishConnection(settings, {
+      onClosed: () => encoder.reset(),
+      onKeyframeRequest: () => encoder instanceof H264Encoder && encoder.requestKeyframe(),
+    });
+  }
+
+  /** @param {PublisherMode} mode */
+  setMode(mode) {
+    if (this.#mode === "off" && mode !== "off") this.#connection.clearExpiry();
+    this.#mode = mode;
+    this.#liveSinceMs = mode === "live" ? Math.min(this.#liveSinceMs, performance.now()) : Infinity;
+    this.handleTick();
+  }
+
+  /** @param {CaptureSource | null} source */
+  setSource(source) {
+    this.#reader?.cancel();
+    this.#endSource();
+    if (!source) return;
+    this.#connection.clearReplacement();
+    this.#readFrames(source);
+  }
+
+  /** Opens or closes the connection, and sends the pictures that no captured frame causes. */
+  handleTick() {
+    const nowMs = performance.now();
+    const hasSignal = this.#hasSignal();
+    if (hasSignal && this.#mode !== "off") this.#lastActiveAtMs = nowMs;
+    this.#connection.setEnabled(nowMs - this.#lastActiveAtMs < CLOSE_DELAY_MS);
+    if (!hasSignal || this.#mode !== "live") this.#encodePicture(null, nowMs);
+    else if (this.#stillPicture && nowMs - this.#lastFrameAtMs > STILL_PICTURE_AGE_MS) {
+      this.#encodePicture(this.#stillPicture, nowMs - STILL_PICTURE_AGE_MS);
+    }
+  }
+
+  /** @returns {PublisherStatus} */
+  takeStatus() {
+    const status = {
+      ...this.#describeState(),
+      isCongested: this.#rateControl.share <= CONGESTED_SHARE,
+      peak: this.#peak,
+    };
+    this.#peak = 0;
+    return status;
+  }
+
+  /** @returns {Pick<PublisherStatus, "state" | "detail">} */
+  #describeState() {
+    const { state, error } = this.#connection;
+    const hasEnded = state === "replaced" || (state === "expired" && this.#mode !== "off");
+    if (hasEnded) return { state, detail: null };
+    if (!this.#hasSignal()) return { state: "no_signal", detail: null };
+    if (this.#mode === "off") return { state: "off", detail: null };
+    if (this.#encoderError) return { state: "encoder_failed", detail: this.#encoderError };
+    return { state, detail: state === "refused" ? error : null };
+  }
+
+  #hasSignal() {
+    const silenceMs = performance.now() - this.#lastFrameAtMs;
+    return this.#stillPicture !== null || silenceMs < SIGNAL_TIMEOUT_MS;
+  }
+
+  #endSource() {
+    this.#stillPicture?.close();
+    [this.#reader, this.#stillPicture, this.#lastFrameAtMs] = [null, null, -Infinity];
+  }
+
+  /** @param {CaptureSource} source */
+  async #readFrames({ frames, deviceDelayMs, isDisplay }) {
+    const reader = (this.#reader = receiveFrames(frames).getReader());
+    const clock = new CaptureClock(deviceDelayMs);
+    for (;;) {
+      const { value: frame } = await reader.read();
+      if (this.#reader !== reader) return frame?.close();
+      if (!frame) return this.#endSource();
+      const nowMs = (this.#lastFrameAtMs = performance.now());
+      const durationMs = frame instanceof AudioData ? frame.duration / 1000 : 0;
+      const capturedAtMs = clock.convertTimestamp(frame.timestamp / 1000, nowMs, durationMs);
+      if (frame instanceof AudioData) {
+        if (capturedAtMs !== null) this.#encodeAudio(frame, capturedAtMs);
+      } else {
+        if (capturedAtMs !== null) this.#encodePicture(frame, capturedAtMs);
+        this.#stillPicture?.close();
+        this.#stillPicture = isDisplay ? frame.clone() : null;
+      }
+      frame.close();
+    }
+  }
+
+  /**
+   * @param {AudioData} frame
+   * @param {number} capturedAtMs
+   */
+  #encodeAudio(frame, capturedAtMs) {
+    const channels = copyChannels(frame);
+    const isHidden = capturedAtMs < this.#liveSinceMs;
+    // The encoder's filters would turn the first silence into a decaying offset.
+    if (isHidden && !this.#wasHidden) this.#encoder.reset();
+    this.#wasHidden = isHidden;
+    for (const samples of channels) {
+      for (const sample of samples) this.#peak = Math.max(this.#peak, Math.abs(sample));
+      if (isHidden) samples.fill(0);
+    }
+    const canSend = this.#connection.isOpen && this.#connection.backlogMs < MAX_BACKLOG_MS.audio;
+    if (canSend && this.#encoder instanceof OpusEncoder) {
+      this.#encoder.encodeSamples(channels, frame.sampleRate, capturedAtMs, this.bitrateBps);
+    }
+  }
+
+  /**
+   * @param {VideoFrame | null} picture Null for black.
+   * @param {number} capturedAtMs
+   */
+  #encodePicture(picture, capturedAtMs) {
+    if (!(this.#encoder instanceof H264Encoder) || !this.#connection.isOpen) return;
+    if (picture && capturedAtMs < this.#liveSinceMs) return;
+    const hasBacklog = this.#connection.backlogMs > MAX_BACKLOG_MS.video;
+    this.#rateControl.recordFrame(performance.now(), hasBacklog);
+    if (hasBacklog || this.#encoder.isBusy) return;
+    this.#encoder.encodePicture(picture, capturedAtMs, this.bitrateBps * this.#rateControl.share);
+  }
+}

@@ -1,0 +1,45 @@
+/** @import { Show, Track } from "./types.js" */
+
+/**
+ * Counts the present hosts whose broadcast uses one of this host's tracks, this host included, and
+ * the others that play it only in their headphones. `outputCount` counts those that do not draw a
+ * picture, and whose `/v1/output` can still air it.
+ *
+ * @param {Show} show
+ * @param {Track} track
+ */
+export function countAudience({ manifest, composition, status, connections }, { track, kind }) {
+  const absentHosts = new Set(composition?.absent_hosts);
+  const subscriptions = manifest.subscriptions.filter(
+    (it) => it.track === track && it.host !== status.name && !absentHosts.has(it.host),
+  );
+  if (kind === "video") {
+    const receivers = subscriptions.filter(({ bus }) => bus !== "monitor").map(({ host }) => host);
+    const viewers = manifest.hosts
+      .filter(({ layout }) => layout.slots.some(({ source }) => source === track))
+      .map(({ host }) => host)
+      .filter((host) => host === status.name || receivers.includes(host));
+    const hasOwnOutput = connections.some(
+      ({ role, open, streams }) =>
+        role === "output" && open && streams.some((it) => it.track === track),
+    );
+    const outputs = [...receivers, ...(hasOwnOutput ? [status.name] : [])];
+    const outputCount = outputs.filter((host) => !viewers.includes(host)).length;
+    return { broadcastCount: viewers.length, headphoneCount: 0, outputCount };
+  }
+  const listeners = subscriptions.filter(({ standby }) => !standby);
+  if (composition?.off_air_tracks.includes(track)) {
+    return { broadcastCount: 0, headphoneCount: listeners.length, outputCount: 0 };
+  }
+  const headphoneCount = listeners.filter(({ bus }) => bus === "monitor").length;
+  return { broadcastCount: 1 + listeners.length - headphoneCount, headphoneCount, outputCount: 0 };
+}
+
+/**
+ * Without a director, the host's manifest may be out of date.
+ *
+ * @param {Show["status"]} status
+ */
+export function reachesDirector(status) {
+  return status.director_connected || status.director_proxy !== null;
+}

@@ -1,0 +1,103 @@
+/** @type {typeof import("./en.js").ENGLISH} */
+export const JAPANESE = {
+  otherLanguage: "English",
+
+  insecureTitle: "このアドレスは安全ではありません",
+  insecureHelp: "カメラは https:// のリンクでのみ使えます。スタッフにリンクをもらってください。",
+  browserTitle: "Chrome か Edge で開いてください",
+  browserHelp:
+    "このブラウザでは安定して送信できません。パソコンでは Chrome か Edge をお使いください。スマートフォンでは OS とブラウザを更新してください。",
+  tokenTitle: "招待を開いてください",
+  tokenHelp:
+    "このページは認証されていません。招待ファイルか、スタッフから届いたリンクをもう一度開いてください。",
+  tabTitle: "別のタブで開いています",
+  tabHelp: "そちらのタブをお使いください。このタブに切り替えると、送信はいったん止まります。",
+  useThisTab: "このタブに切り替える",
+  connectingTitle: "番組に接続しています…",
+  notJoined: "番組に参加しています。時間がかかる場合は、インターネット接続を確認してください。",
+  unreachable:
+    "trackmesh に接続できないため、何も送信されていません。自動で再接続します。trackmesh を終了した場合は、招待をもう一度開いてください。",
+
+  onAir: "オンエア中",
+  standby: "スタンバイ",
+  offAir: "オフエア",
+  goOnAir: "送信を開始",
+  goOffAir: "送信を停止",
+  recording: "● 収録中",
+  recordingActive: (directory) =>
+    `送信している映像と音声をスタッフが収録しています。保存先: ${directory}`,
+  recordingStopped: (directory) => `収録は終了しました。保存先: ${directory}`,
+  recordingFailed: (cause) =>
+    `収録を保存できません。配信には影響しません。ディスクの空き容量を確認してください。(${cause})`,
+  expired: "番組が変わったか、10分以上切断されていたため、送信を停止しました。",
+  keepInFront: "このページを前面に表示したままにしてください。背面では映像が止まります。",
+  noTracks: "あなたのカメラとマイクは、まだスタッフが設定していません。",
+  noDirector: "スタッフのサーバーに接続できません。番組は続いており、ミュートも使えます。",
+  unreachablePeers: (names, otherCount) =>
+    `${names.join("、")}${otherCount ? ` ほか${otherCount}人` : ""} と接続できません。続く場合はスタッフに連絡してください。`,
+
+  notSending: "未送信",
+  previewOnly: "プレビューのみ",
+  connecting: "接続中…",
+  ready: "待機中（配信には出ていません）",
+  possiblyOnAir: "配信中の可能性あり",
+  hidden: "非表示中",
+  muted: "ミュート中",
+  hiddenByCrew: "スタッフが非表示中",
+  mutedByCrew: "スタッフがミュート中",
+  onAirIn: (count) => `${count}件の配信でオンエア中`,
+  inHeadphones: (count) => `ヘッドホンのみ（${count}人）`,
+
+  useCamera: "カメラを使う",
+  useMicrophone: "マイクを使う",
+  shareWindow: "ウィンドウを共有",
+  device: "デバイス",
+  noDevice: "なし",
+  camera: "カメラ",
+  microphone: "マイク",
+  sharedWindow: "共有中のウィンドウ",
+  chooseWindow: "ウィンドウを選ぶ…",
+  windowSound: "共有中のウィンドウの音声",
+  cancelEcho: "エコー除去",
+  level: "音量レベル",
+  hide: "映像を隠す",
+  show: "映像を出す",
+  mute: "ミュート",
+  unmute: "ミュート解除",
+  coverHidden: "あなたにだけ見えています",
+
+  denied: "ブラウザがブロックしています。アドレス左のアイコンから許可して、やり直してください。",
+  missing: "デバイスが接続されていません。接続するか、別のものを選んでください。",
+  busy: "デバイスを起動できません。使用中の他のアプリを閉じて、やり直してください。",
+  unshared: "ウィンドウが共有されていません。続けるには共有してください。",
+  replaced: "別のアプリかブラウザに切り替わりました。戻すにはデバイスを選んでください。",
+  noSignal: "デバイスから信号がありません。ケーブルを確認するか、別のものを選んでください。",
+  encoderFailed: "ブラウザでエンコードできません。別のデバイスを選んでください。",
+  refused:
+    "番組に届いていません。他のアプリを閉じるか Chrome を使い、続く場合はスタッフに連絡してください。",
+  congested: "回線かパソコンが遅いため、画質を下げています。",
+  overBitrate: (kbps) => `ビットレートが高すぎます。${kbps} kbps に設定してください。`,
+  otherEncoder:
+    "OBS などの別のアプリか、別のブラウザが送信しています。非表示やミュートはそちらで行ってください。",
+  crewBlank: "スタッフがこの映像を非表示にしました。戻せるのはスタッフだけです。",
+  crewMute: "スタッフがミュートしました。解除できるのはスタッフだけです。",
+  crewMask: "斜線の部分はスタッフが隠しています。",
+  crewCrop: "枠の内側だけが配信されます。",
+  crewGain: (decibels) => `スタッフが音量を ${decibels} dB 調整しました。`,
+
+  headphones: "ヘッドホン",
+  headphonesHelp: "他の出演者の声はここで聞きます。音量は配信には影響しません。",
+  defaultOutput: "既定の出力",
+  startSound: "音を出す",
+  noVoices: "聞ける相手はまだいません。",
+  notOnAir: "配信には出ません",
+
+  broadcast: "あなたの配信",
+  theShow: "番組",
+  openPreview: "プレビュー",
+  closePreview: "閉じる",
+  copyUrl: "OBS 用の URL をコピー",
+  copied: "コピーしました",
+  obsHelp:
+    "ブラウザソースに貼り付け、「OBSで音声を制御する」をオンにします。OBS のデスクトップ音声とマイクはオフにしてください。URL は他の人に見せないでください。",
+};

@@ -1,0 +1,65 @@
+// The parts of the host's replies that the talent's page reads.
+
+import type { AppliedEdit, Layout, TrackKind } from "../common/protocol.js";
+import type { Composition } from "../compositor/messages.js";
+
+export interface Track {
+  /** `HOST/TRACK`. */
+  track: string;
+  kind: TrackKind;
+  bitrate_bps: number;
+}
+
+export interface Manifest {
+  version: number;
+  hosts: { host: string; layout: Layout }[];
+  tracks: Track[];
+  subscriptions: { host: string; track: string; standby: boolean; bus?: string }[];
+  current_scene: string | null;
+}
+
+export interface HostStatus {
+  session: string;
+  name: string;
+  manifest_version: number;
+  director_connected: boolean;
+  director_proxy: string | null;
+  links: { peer: string; reachable: boolean }[];
+  tracks_over_bitrate: string[];
+  tracks_with_source: string[];
+  recording: { state: string; directory: string | null; error: string | null };
+}
+
+/** An entry of `/v1/media`. */
+export interface MediaConnection {
+  role: "encoder" | "output";
+  open: boolean;
+  streams: { track: string | null }[];
+}
+
+export interface HostSnapshot {
+  status: HostStatus;
+  manifest: Manifest;
+  connections: MediaConnection[];
+}
+
+export type HostOutage = "unreachable" | "not_joined" | "unauthorized";
+
+/** What the page knows about the show. During an outage, it is the last known state. */
+export interface Show extends HostSnapshot {
+  composition: Composition | undefined;
+  /** By `HOST/TRACK`. */
+  edits: Map<string, AppliedEdit[]>;
+}
+
+export interface Notice {
+  text: string;
+  severity: "error" | "warning" | "info";
+}
+
+declare global {
+  interface AudioContext {
+    readonly sinkId?: string;
+    setSinkId?(deviceId: string): Promise<void>;
+  }
+}
