@@ -23,3 +23,7 @@ commit. Reads keep the linearizable check, which is the read that they need anyw
 
 **Connection limits.** The permit belongs to the stream, not to the HTTP task: that task ends at a
 WebSocket upgrade, and hosts' connections would not have been counted.
+
+## The rules in 0.3.0
+
+All unknown credentials at a replica share one round of heartbeats every 20 ms.

@@ -35,3 +35,31 @@ at once and checks that the responses are equal, and stops each replica in turn 
 A queue per reader needs an overflow policy and a special case for snapshot installation. Sessions are immutable
 values, so the feed instead compares the one that it reported last with the current one. It holds no queue, reports
 every manifest version from the history, and coalesces the rest.
+
+## A retry after its result has expired
+
+A result was kept for 15 minutes, or among the last 1,024. A later retry looked like a new request, and was saved again.
+
+| Option | Drawback |
+|---|---|
+| Put the creation time in the key, and refuse old keys | Refuses every key that existing programs send, and each `blank` from a laptop whose clock is behind |
+| The same only for UUIDv7 keys | All other keys are still saved twice |
+| A Bloom filter of expired keys | It fills, and then refuses new requests at random |
+| **Keep 64 bits of each expired key** | Chosen: 9 bytes of a snapshot for each keyed write, until its session ends |
+
+Such a retry gets 410 `idempotency_key_expired`. A session with 2^23 expired keys refuses further keyed writes other than `blank`, `mute` and `clear`;
+a new key then collides with a probability of 2^-41.
+
+## A retry after its session has ended
+
+Keys first outlasted their session by only 15 minutes, so that a script could reuse them for next week's session of the same name. A later retry was then saved in that session.
+Both requests have the same bytes, so one answer must serve both.
+
+| Answer | For the retry | For the script |
+|---|---|---|
+| Apply it | Saved twice, silently | Right |
+| The first result | Right | Not saved, with status 200 |
+| **410** | Right | An error that names the key |
+
+The group keeps 64 bits of each key of its ended sessions, and evicts the oldest session's beyond 2^21 keys or 2^16 sessions. Some bound is forced: a client chooses its keys freely, and finite
+storage cannot hold all of them. Refusing the session's name after the eviction would need all names instead. `expected_created_at_us` ties a change to one session for good.

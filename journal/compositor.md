@@ -152,5 +152,5 @@ Its buffering period SEI refers to an SPS that the decoder has not seen yet. The
 Without `bitstream_restriction`, Chromium's hardware path withholds a whole decoded picture buffer. The page declares
 `max_num_reorder_frames` = 0 at once for `pic_order_cnt_type` 2 and for Baseline. Other streams may have B-frames,
 so they get it at the first keyframe after 30 frames without a B slice, and never after one. An encoder that first uses
-B-frames later than that is [decoded again](bug-page-late-b-frames.md). Timestamps could not decide this, because `/v1/publish`
+B-frames later than that is [decoded again](bugs/page-late-b-frames.md). Timestamps could not decide this, because `/v1/publish`
 may stamp frames on arrival.

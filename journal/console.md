@@ -69,3 +69,19 @@ keeps routes off a lossy link, and changing it needs a population of runs.
 
 A host is named if most of its links in one direction lose packets. The host with the greatest share goes first and takes its links out of
 the count, so that a sender whose peers have bad downlinks is not named too.
+
+## Whose edit a Restore ends
+
+Restore cleared every `blank` of its track that was in force or due within a second. With two producers, the first click
+therefore ended the second one's blank, which the page had never shown.
+
+| Option | Result |
+|---|---|
+| Compare the edit's author with the token's name | Producers often share one token, as with `trackmesh up`, so a colleague's blank would count as one's own |
+| End only one's own edits, and others' with a second click | The first click seems to do nothing, and invites a hurried second one |
+| Ask unless this tab submitted every edit that the click ends | Built first. It asked about one's own blank after every reload, and about each edit of one's own Stream Deck |
+| **Ask for another token's edit, and for several edits unless all are from this tab** | Chosen. A single blank is what the user sees and means to end; a second one of the same token suggests a colleague |
+
+A take had the same fault for layouts: it compared only the scene, not the layouts that it replaces. It now watches those too.
+Two producers' new slots first got random suffixes, which made the names in `?slot=` URLs unpredictable. The later one is now renamed when they collide.
+The first ten tests of `producers.test.js` all fail on 0.2.2, and passed 20 of 20 runs at a load average of 70 on 24 cores.

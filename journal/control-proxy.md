@@ -45,3 +45,9 @@ clock would refuse a host whose clock has stepped, and allow a replay on another
 | New subscription, director link 3.5 s slow (simulator, seed 1) | 4,266 ms, 97 frames missed | 96 ms, none |
 | Unsubscribe, removal and `blank` while the publisher has no director link (processes) | Both keep receiving; `pending` | No frame after 1 s; `accepted` |
 | A relay returns from a partition without its director link (processes) | Healthy hosts deliver unblanked video | No frame |
+
+## The rules in 0.3.0
+
+A host opens such a connection when its direct one is down or slow, or when a peer has an urgent update that it lacks, and ends it once the direct one is timely again.
+The messages are the same on both connections, and the host applies whichever copy arrives first. Through a peer they are
+[sealed](../docs/security.md#encryption) between the host and the replica.

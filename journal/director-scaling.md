@@ -287,3 +287,39 @@ At 25,000 hosts on one machine, the leader's Raft thread ran for 58% to 66% of t
 40% of its work, so batches above four entries or 6 kB were moved to another thread. With 8-core directors on their own machines, that gave
 small changes a p99 of 18 and 27 ms, against 38 and 20 ms in alternating runs without it. It was not adopted. On one machine the tail follows the other load:
 without any of these changes, `fleet-headroom` had a p99 of 38 and 40 ms once the compilers had stopped.
+
+## Surges and memory in 0.3.0
+
+Release builds on an idle 32-core machine, one figure per run; the builds did not alternate.
+
+| | `fleet-surges` commit p99, ms | `fleet` commit p99, ms | `fleet` leader, cores |
+|---|---|---|---|
+| Before | 111; 135 | 9.8; 8.6 | 0.97; 0.95 |
+| The leader decodes a command once, and keeps 16 appends in flight | 123; 95 | 6.8 | 0.98 |
+
+The surge's tail is the scene change of all 150 sessions in one instant; every other change took at most 31 ms. The guess was that decoding on the one
+thread that applies entries makes that tail, but the gain is within the noise. The next suspects are the rest of that thread's work, and the 4,000 updates
+that share the replies' threads. Neither was measured, so the goals of 50 ms and 0.5 cores are missed.
+
+Two runs of the whole fleet for an hour failed to start on a busy machine: the crew expanded the scenario past its start time. Instead, 4 sessions of 27 hosts took
+3,900 changes and 16,900 edits each in 20 minutes, which is over 3 hours of the reference load. RSS in MiB, of a development build:
+
+| Minute | 1 | 5 | 10 | 15 | 20 |
+|---|---|---|---|---|---|
+| First replica | 98 | 130 | 140 | 146 | 149 |
+| The others | 90; 86 | 117; 115 | 123; 122 | 124; 125 | 126; 123 |
+
+Two replicas are nearly level from minute 10. The first still gained 0.6 MiB a minute, so this shows no plateau for it. By design, each idempotency key also leaves 8 bytes for as long as its session lasts.
+
+## The rules in 0.3.0
+
+Manifest changes, failures and changes of uplinks or encoders start a planner run at once, failures first. Retirements and changes of links wait briefly.
+
+| Internal limit | Value |
+|---|---|
+| Planner runs per session | 20 a second, in bursts of 60 |
+| Dry runs, per replica | 2 in their first 500 ms, and 2 longer ones. A run ends when its connection closes |
+| Parsing of bodies over 64 KiB, per replica | 2 at a time, each with a tree of up to 160 MiB |
+| Log entries over 256 KiB | The leader commits one at a time |
+| Joins, per replica | 32 commits at a time; further hosts stay connected and wait |
+| A refusal by the rate limit | Takes 250 ms, and as much again for each 64 KiB of the request, up to 3 s |

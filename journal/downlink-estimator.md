@@ -15,7 +15,7 @@ Such traffic also has no bursts that confirm an estimate, so the estimate expire
 | Restore one subscription at a time | Not built. One track can exceed the whole downlink, so a trial still costs audio |
 | Request padding from peers (chosen) | It raises the receive rate under random loss, and displaces other traffic at a bottleneck, whatever the media is |
 
-[wire-format.md](../docs/wire-format.md#the-downlink-estimate) has the rules. The planner now also counts signaling per link and
+[wire-format.md](../docs/wire-format.md#capacity-estimates) has the rules. The planner now also counts signaling per link and
 per subscription, which exceeds its 10% margin at low bitrates. The probes, that margin and the reserve were measured only together.
 
 ## Simulated cases
@@ -116,3 +116,8 @@ Such probes measured up to 1.25 times the earlier rate, which was their limit. T
 the cause is an inference: 30 further steps after `overloadUplinks` took at most 0.92 s, and none needed the new condition.
 
 Starved clients of the drafts also missed audio late in several steps. In those examined, the proxy dropped nothing at that time.
+
+## Figures of this estimator
+
+Before [one estimator](one-estimator.md) replaced it, a host with a slow downlink typically missed frames for 0.5 to 1 s, and below about 4 Mbps for up to 8 s.
+Its subscriptions returned about 3 s after the capacity did. An uplink that was slower than its limit was planned to 84 to 91% of its capacity.

@@ -60,3 +60,9 @@ Three directors and six hosts on loopback, uplinks of 3 Mbps, one track of 600 k
 a new subscription, the kill of a relay, the kill of the leader and a restart of the publisher. No sequence number was skipped, and each of 7,682
 frames had exactly its edits, up to 587. The new subscriber's first frame took 105 ms, and the restart left a gap of 0.6 to 0.8 s. With the encoder stopped,
 a `blank` reached `/v1/edits` of a subscriber 152 ms after the request.
+
+## The rules in 0.3.0
+
+An accepted edit enters the log 30 s before its target, and leaves it after its `clear`. Requested changes use only idle uplink beyond the first
+four datagrams. While the encoder is silent, segments without frames carry the version. A subscriber that has lost its route may still hold a picture,
+so the publisher sends it the changes directly. Updates to the publisher and its decisions travel in batches, and the decisions take at most 5% of its uplink.

@@ -36,3 +36,10 @@ They were measured only together; the simulator figures predate the last one. Ea
 
 A replica that starts with a system clock far ahead moves the session clock for good. A host's step is unknown until its
 next exchange. A jump of under 5 s, or during a director outage, is still slewed away.
+
+## The rules in 0.3.0
+
+The replicas follow the latest time that a majority of their system clocks has reached, by 10 ms a second, or at once from 5 s and when the whole group starts.
+A host slews toward them by 50 ms a second, steps forward if it is over 5 s behind, and never steps back. After a pause or a jump of its monotonic clock of over 500 ms,
+it publishes nothing until a director or a peer has told it the time, for at most 1 s. An edit's `offset_us` holds in real time within half
+the publisher's round trip to the directors.

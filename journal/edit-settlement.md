@@ -1,7 +1,7 @@
 # Settling an edit whose publisher does not answer
 
-The fences and the restart survey have changed since; see [bug-edit-accepted-beside-ended-process.md](bug-edit-accepted-beside-ended-process.md)
-and [bug-late-edit-accepted-after-restart.md](bug-late-edit-accepted-after-restart.md).
+The fences and the restart survey have changed since; see [bugs/edit-accepted-beside-ended-process.md](bugs/edit-accepted-beside-ended-process.md)
+and [bugs/late-edit-accepted-after-restart.md](bugs/late-edit-accepted-after-restart.md).
 
 A verdict must never contradict a delivered frame. `indeterminate` keeps the edit in force, so it is
 wrong if any frame at or after the target is delivered without the edit. The first design committed it
@@ -74,3 +74,11 @@ at most 150 ms ahead of the director, which a clock step or an encoder's timesta
 - **Chosen:** each peer tells a restarted host the newest timestamp that it received from it, and the host
   defers decisions until all have answered or 1 s has passed. Only delivered frames can contradict a
   verdict, and the peers are the ones that know them.
+
+## The lead of a stopped process
+
+Frames could lead the clock by 10 s, so a process that stopped without a report might have sent 12 s ahead. Waiting that long after every crash was
+too costly, so the leader ignored the process's own readers, and could report `accepted` for a frame that they already had. Publishers now hold a frame
+until its timestamp, or at most 500 ms before it. The bound is therefore 1 s, with an undetected clock jump, and applies to all readers: the exception is deleted.
+An edit whose target is within 1 s of the join that follows a crash is `indeterminate`, and in force.
+Test: `an_edit_is_not_accepted_within_the_frame_lead_of_an_unreported_stop`.

@@ -41,5 +41,19 @@ A host learns of the epoch after the outage has raised its retry limit to 800 ms
 
 ## Later changes
 
-The wait for a host was not enough. See [rollback](bug-rollback-reuses-versions.md), [wrong clocks](bug-restore-reverts-version.md),
-[edits](bug-restore-airs-hidden-media.md) and [signatures](bug-host-forces-epoch.md).
+The wait for a host was not enough. See [rollback](bugs/rollback-reuses-versions.md), [wrong clocks](bugs/restore-reverts-version.md),
+[edits](bugs/restore-airs-hidden-media.md) and [signatures](bugs/host-forces-epoch.md).
+
+## The rules in 0.3.0
+
+- A host's evidence is signed by a replica. It raises the counters and the session clock if the replicas' clocks are behind.
+  The host itself refuses an older version or incarnation, and its clock does not step back.
+- A running publisher keeps its edits, also scheduled ones. Those that the log has lost are listed again with their IDs and the
+  author `restore`, until the crew clears them; those of a lost track, once it is added again. They are also copied to
+  each track that the host no longer had, because that may be the lost one before a rename. A host keeps its 128 newest edits.
+  If another lost edit hid anything, its whole track gets a `blank` or `mute`.
+- A running host that was private stays so, through a change by `restore`.
+- Processes of the restored state stay fenced until they return. The [confirmation](../docs/operations.md#confirming-a-restore) covers all others.
+- Edits that were pending in the restored state are dropped, unless their publisher applies them. A lost `clear` must be repeated.
+  An `indeterminate` `clear` that may have been pending then is dropped if its publisher returns with the edit, which stays.
+- For 1 s after a replica starts, changes and joins wait for the first report of a host, and edits for that of their publisher.

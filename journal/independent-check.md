@@ -2,7 +2,7 @@
 
 **Problem.** The lab, the checker and the product share types and assumptions, so they can share a
 mistake. `web/tests/promises` was written from the promises and the manual, in another language, and reuses only the
-fixture that starts `trackmesh up`. [guarantees.md](../docs/guarantees.md#independent-check) has the command.
+fixture that starts `trackmesh up`. [guarantees.md](../docs/testing.md#independent-checks) has the command.
 
 ## Promises and checks
 
@@ -394,7 +394,7 @@ This is the work of a model that wrote none of the product. It read the promises
 
 **Problem.** The first check has no partitions, no separate control links, no restores and no long edit lists, and 0.1.3 passed it with
 wrong answers in each. `web/tests/partitions` records a second client's requests and frames while those faults happen.
-[guarantees.md](../docs/guarantees.md#partition-check) has the command.
+[guarantees.md](../docs/testing.md#independent-checks) has the command.
 
 The show has six performers, one of them private, a relay node and three replicas, each in its own network namespace. Every performer subscribes to
 the video and audio of all others. Two uplinks are too slow for five copies, so hosts relay. Throughout, two writers save changes,
@@ -471,3 +471,8 @@ the default steps and seeds 52 and 53 pass, which does not show that the first c
 And it reported an `indeterminate` next-frame `clear` that a partitioned publisher applied 1.3 s before the verdict's target, but after the request.
 Only the hosts in `exposed_hosts` may now show such an edit from the time of its request. It required a `clear` to take effect after its track had been removed.
 A frame with a reported delay of 382 ms reached the client after 503 ms without a stall of 100 ms, so stalls now count from 50 ms.
+
+## The rules in 0.3.0
+
+Each of its checks must also reject a mutated record. A frame is missed after 400 ms and violates P2 after 500 ms. A failed host's own frames,
+and those around a stall of the client, are not expected from 400 ms before until 2 s after.

@@ -34,3 +34,14 @@ These were decided by reasoning, not measured:
 - A clock step was first handled by shifting both minimums and keeping their sum. After a suspend, buffered datagrams approach the new
   offset in increments, and the last increment was too small to be recognized: the error was 16 ms. The first plausible round trip after
   a step now replaces both minimums, and the error is under 2 ms.
+
+## The rules in 0.3.0
+
+A gap in packet numbers causes a NACK, delayed by the link's recent reordering and repeated until it is acknowledged. The sender
+queues the lost messages again under new packet numbers, unless they would miss their deadline. Heartbeats after the last message
+reveal tail loss. A loss burst hides its own gap, so a receiver that was promised fast heartbeats reports silence, and the sender
+answers with speculative copies. Retransmissions and copies are each limited to a share of the link's traffic, and copies stop while it queues.
+
+A change of the minimum delays that could be either clock drift or delay counts as inbound delay. Each class queues at most one second of the uplink, or 1 MiB if that is more.
+
+Parity follows a late or large video frame on a long path, if the uplink is idle.

@@ -27,7 +27,7 @@ repeated a picture. And the empty frames of a `blank` overtook the B-frames befo
 
 **Decode order.** OpenH264 reorders the pictures of the Main and High profiles by a heuristic. By its source, it holds one picture even without
 B-frames, and without threads its flush does not release the picture's buffer. It does no reordering for `profile_idc` 83, and decodes with the same tools.
-So the stage rewrites that field in the SPS, and sorts pictures by timestamp itself. `crates/stage/tests/transcoding.rs` compares the result with ffmpeg's.
+So the stage rewrites that field in the SPS, and sorts pictures by timestamp itself. [Other decoders](codec-choice.md) and [another rate control](rate-control.md) have since replaced OpenH264's.
 
 ## CPU time and quality
 
@@ -60,3 +60,7 @@ scaler changed the CPU time by more than the noise.
 | CAVLC | 0.943, 0.980 | 0.929, 0.965 | Worse. CABAC needs the C interface, which is the crate's only `unsafe` code |
 | Medium complexity | 0.948, 0.983 | 0.935, 0.969 | Too small a gain |
 | Background detection | 0.947, 0.981 | 0.936, 0.967 | No gain |
+
+## The rules in 0.3.0
+
+A stage that falls 200 ms behind twice within 10 s halves the pictures' size, at most twice, until 10 s have passed without it.

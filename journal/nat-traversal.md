@@ -79,3 +79,16 @@ Together they lowered video p99 on those seeds from 144 and 132 ms to 110 and 94
 
 Port prediction for two port-randomizing routers, UPnP, and tunnels through an HTTP proxy. Relay nodes
 cover the first two cases.
+
+## The pre-show check in 0.3.0
+
+| Field | Measured as | Advice if |
+|---|---|---|
+| NAT | The addresses that the directors see for one socket | The ports differ, or UDP gets no answer |
+| Uplink | See below | The broadcast does not fit, or under 7 Mbps is left for the show |
+| Path MTU | The largest unfragmented packet that reaches the nearest director | Under 1,280 bytes; the exit status is then 1 |
+| TCP | A full-size message to each director and back, over the connection that a host uses | Any fails; the exit status is 1 if all do |
+| Round trip, jitter, loss | 200 small requests to the nearest director | Over 150 ms, 30 ms or 2% |
+| Clock | Half the round trip bounds the session clock's error | The system clock is off by over 5 s |
+
+The exit status is also 1 if no director answers.

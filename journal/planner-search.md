@@ -163,7 +163,7 @@ reason. In one random history seven of nine hosts withheld capacity indefinitely
 and withholds capacity only while one is retiring.
 
 Two such preparations can still undo each other's first step. In 2 of about 15,000 random histories, both with several collapsed uplinks,
-one route kept changing between two valid trees; see `bug-route-alternates.md`.
+one route kept changing between two valid trees; see `bugs/route-alternates.md`.
 
 ## Results in the simulator
 
@@ -227,3 +227,19 @@ Two stored schedules lost audio in overload while the same uplink carried video.
 |---|---|---|---|
 | `preempted-audio-12379` | 5.6 s | Audio of a higher priority preempted running audio, which only the next run would retry. The directors paused first. | The same run admits it again, before its route is withdrawn |
 | `preemption-at-only-parent-15264` | 3.5 s | A cut link left one possible parent, which was full. Preemption required a backup, so it always failed. | With one possible parent, it inserts the subscriber without a backup |
+
+## The rules in 0.3.0
+
+Within these rules the planner minimizes one cost. It adds each subscriber's latency, including keyframe bursts at its ancestors; each
+uplink's load; each backup's distance and reserve; each moved edge; and each path on which a keyframe's retransmission would be late. Trees therefore have short paths and 2 to 4 video children a host.
+Each run rebuilds the trees that it changes and a few others, so near capacity a plan improves for several deltas after a change.
+
+Subscriptions are admitted audio first, then by priority, then small trees first. If that does not serve all of them, the host that
+receives the fewest tracks goes first instead. Then come the larger slot, the older subscription and, in overload, the publisher that is served least. For each, the planner tries:
+
+1. A new leaf, below relays if necessary.
+2. Moving edges of other streams away from a possible parent, or rebuilding the tree.
+3. The same with a lower rendition, then a better one. Near capacity, subscriptions start at their lowest rendition and are upgraded with what remains.
+4. Downgrading subscriptions of at most the same priority, or shedding those of lower priority.
+5. A chain of moves that makes room after several retirements.
+6. If a host's failure or return stopped the subscription, an edge without a backup.

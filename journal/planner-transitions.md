@@ -146,3 +146,11 @@ peers' reports were still hidden, so a run for a manifest change saw a broken li
 
 In seed 610 a scene change follows the hang by 470 ms. One running orphan found no parent with room, was staged, and froze for 500 ms.
 The 200 ms freeze is a queue at a publisher whose uplink is full.
+
+## The rules in 0.3.0
+
+- A subscription that fits only after a retirement is `staged`, and the plan holds capacity for its edges. Subscriptions that were running resume first, then the oldest.
+- No route is issued only for latency while it has an unretired predecessor, or while a subscription is staged.
+- The plan keeps the 15 oldest predecessors. If a publisher is further behind, only the hosts' own admission covers the others.
+- A subscriber that loses its parent keeps running even without a backup, if necessary on reserved capacity.
+- When a track's bitrate rises, its subscribers pass admission again, ahead of new subscriptions of the same priority.

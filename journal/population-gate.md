@@ -54,8 +54,16 @@ A mutation is a text replacement in a copy of the source. A patch file would bre
 At `be19d43`, none of 560 runs fails. Of 190 metrics, one is better (`replaced-publisher` misses 39 frames instead of 45) and one is worse, so the
 command exits with status 1: `wire_bytes_per_payload_byte` of `returning-relay`. On seeds 1 to 10, its mean is 2.11 with 0.2.0 and 2.22 since `708d98d`.
 On seed 2, the same frames are delivered, and about 115 kB more are sent in the 2 s in which the partition ends. The cause is the fix for
-[an orphan that kept a backup without supply](bug-orphan-keeps-unsubscribed-backup.md), `b721b55`: a starved backup now declines the hosts that it protects.
+[an orphan that kept a backup without supply](bugs/orphan-keeps-unsubscribed-backup.md), `b721b55`: a starved backup now declines the hosts that it protects.
 When the partition ends, such a host no longer releases its backup at once, and gets a second copy of the stream for up to a second. The traces of
 seeds 2 and 3 have 92 to 106 such duplicates, and none with 0.2.0. With only that condition undone, the mean on seeds 1 to 10 is 2.13.
 
 The cost is kept, because no frame is missed and the fix ended freezes of over 2 s. The stored result of this population was updated for it.
+
+## The rules in 0.3.0
+
+Each metric of each population gets two permutation tests on ranks: one pairs equal seeds, and one uses all seeds of the baseline.
+The Bonferroni correction covers all tests, so a change that only reshuffles the seeds fails with a probability of at most 1%.
+
+With 5 seeds, the subset finds a regression only if it exceeds nearly all stored seeds. With 30, a rare event must appear in
+about half of the runs. To compare rarer ones, use hundreds of seeds.

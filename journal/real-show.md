@@ -79,3 +79,18 @@ or on uneven uplinks all that the broadcast leaves. Each host has 10 video subsc
   The 99% gate may thus need a host to stop sending early in a stall.
 - A process run of `real-show` with 8 hosts had a full quality share of 20%, against 24% in the simulator. One with 40 hosts shared its machine with
   compilers (load 70 on 32 cores, emulator 193 ms late at p99), so it says nothing about delay. It measured 11.5 Mbps and had 25% of the video on time.
+
+## With real codecs and pages
+
+The codec model cannot show what a page draws, so `web/benchmarks/real-show` plays eight hosts with ffmpeg and Chromium behind kernel caps.
+
+| Version | Empty slots, of 22,000 to 25,000 samples | Longest still picture or empty slot |
+|---|---|---|
+| 0.2.2 | 9,506 to 10,261 | 17 s |
+| Renditions by slot | 335 to 361 | 3.0 to 3.2 s |
+| And the stage decodes a paused host's backlog | 0 | 0 to 101 ms |
+
+The second row met every gate of the simulator. Its faults all followed a *publisher's* pause of 3 s: the host dropped the late input, so the stage lost its
+references and waited for the encoder's next keyframe, up to 8 s away. `real-show` missed this because its hung relay never returns.
+
+On a machine with a load average of 55, the same run had 6,785 samples of a reduced picture: the stage runs below normal priority, and halves its size when starved.

@@ -99,3 +99,10 @@ A child of the publisher has no backup, so only the publisher sends it segments.
 kept requesting the old one, and every supplier declined. Sending each segment to all such children would cost traffic on every change.
 Instead, a supplier answers an orphan's request for an earlier route with its newest segment. In the stored schedule
 `missed-route-on-cut-link-12251`, which has no director at that time, the freeze of 3.7 s became no missed frame.
+
+## The rules in 0.3.0
+
+A child asks its backup for a lease, and for the fragments that it lacks, when its parent is silent, declines, or lags behind what the
+backup advertises. For a single stuck frame it asks only for that frame. A backup that itself finds the parent silent starts unasked.
+If the backup declines or fails, the child tries the other hosts of the route.
+It releases the lease once its parent delivers again.

@@ -19,3 +19,16 @@ directory after an upgrade.
 
 Hosts apply manifest operations too, without a version. `Manifest::apply_operations` therefore never becomes stricter; the
 director checks the result.
+
+## One module for earlier rules
+
+By release 0.2.2, 42 comparisons of versions stood in 11 files.
+
+| Option | Result |
+|---|---|
+| Refuse older entries, and name the binary that reads them | Released data must open without one |
+| A frozen copy of the old state machine | No test in current code at all, but about 4,000 duplicated lines, which share their types with the current ones |
+| **`state/migration`** | It alone compares versions, and holds the code that only old entries run |
+
+Current code still marks each place where an old entry differs, with a named `Quirk` that the current rules lack. A replica that has applied an old entry
+compacts its log once it is ready, so the quirks run once after an upgrade. Fixtures of rules 1 to 5 check the result; those of 3 to 5 byte for byte.

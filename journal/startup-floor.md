@@ -56,4 +56,24 @@ now waives only those missing when it is run.
 | 3 s | 24 of 10,240 | 7.8 s |
 | 1 s | 10 of 30,720 | 6.1 s |
 
-[bug-lost-requests-delay-restart.md](bug-lost-requests-delay-restart.md) covers the remaining failures.
+[bugs/lost-requests-delay-restart.md](bugs/lost-requests-delay-restart.md) covers the remaining failures.
+
+## A snapshot that includes memory
+
+Such a replica starts no process, so it took no floor, and could elect a candidate that lacked what it had acknowledged. The earlier proof that nothing
+can tell ignored the other survivor's clock, which kept running. Now each Raft request and reply carries the sender's monotonic time and a lower bound
+of the receiver's. A replica that is 500 ms behind such a bound, or whose own clock skips 10 s, stops Raft and repeats its floor.
+
+| Option | Result |
+|---|---|
+| A round trip to the candidate before each vote | Not built: it fails behind a one-sided firewall, and misses a leader that returns and is told that its new entries match |
+| Refuse messages whose stamp is late | Not built: a queue on a slow link looks the same |
+| **Lower bounds, checked by the clock's owner** | A delay only makes a bound weaker, so the network causes no false alarm |
+| Repeat the floor after any own gap of 500 ms | Not built: a loaded machine stalls that long, and with one replica down each stall would need `trust-disk`. A pause of 10 s now counts as a restart |
+
+A leader that returns may have appended entries with the log IDs of others that it had committed, so it also discards its uncommitted ones.
+
+`a_replica_that_resumes_from_a_memory_snapshot_repeats_its_floor` covers a leader and a follower, under a hypervisor that advances the clock and one that does
+not, on 12 seeds each. No virtual machine was run. Not detected, because the inputs equal those of a short pause or a first contact: a loss of under
+500 ms; a snapshot under 10 s old whose clock is advanced; and survivors that have not heard from that process before the snapshot or since their own start.
+A returning leader whose term is still current can also give one entry to a lagging follower before the first reply stops it.

@@ -1,0 +1,53 @@
+# Breaks
+
+## Problem
+
+Moving each subscription to the monitor bus leaves a host's voice in its own broadcast, and loses which subscriptions were on the program.
+The first design therefore let a host subscribe to its own track on the monitor bus, which took that track off air. It reused the names, pruning and
+export of subscriptions, and that was its defect: whatever copies, drops or rewrites subscriptions also did so to breaks. An independent tester (a model) found:
+
+| Step during or after a break | Result |
+|---|---|
+| `apply` of a file | It ended the break. A patch kept it, except with `--prune` |
+| A renamed track, or a host's first | It aired. A patch let it inherit from its siblings, which a first track lacks |
+| A seat swap | It copied a scene's break as one that no scene ends |
+| An export, applied to a new session | That began in a break |
+| `talk resume` | It guessed who is crew, and left a waiting guest silent |
+| Talkback from a member of a group to that group | The member left all broadcasts |
+
+## The rule
+
+A break is a state of the session, with exceptions by host. Only `start_break` and `end_break` write it, and it names no track, subscription or scene.
+Both patches, the guess, the two lifetimes of a break and the subscription to an own track are deleted.
+
+| Option | Why not |
+|---|---|
+| A break of one track | A rename ends it. A `mute` removes one track |
+| A scene that is a break | Then the next take must end some breaks and not others. One change can hold `take_scene` and `start_break` |
+| A flag on each host only | A guest who is invited during the break airs |
+| A `mute` on every track | The hosts would not hear each other |
+
+A seat swap had a separate defect: it omitted `bus`, which keeps a monitor subscription there. It now moves only program subscriptions, and states their bus.
+
+## The return to air
+
+An encoder holds audio, so what arrives just after `end_break` was spoken during the break. As for [a `clear`](input-delay.md), a frame stays on the monitor
+bus while its earliest capture time precedes the end. The same holds for a subscription that moves from talkback to the program. The talent's page states
+capture times, and returns at once. Video has no margin, because a take from a preview would show an empty slot for 3 s.
+
+| Who may not know the end | Who covers it |
+|---|---|
+| A receiver that lags or restarts | The publisher lists it in the segment |
+| A publisher that lags or restarts | The receiver, for which the segment states the input's delay |
+| A restarted publisher's own broadcast | The directors record the end of a break as they do the removal of a muted track |
+| A track that is renamed as it returns | A break is by host, and a new audio track inherits the monitor periods of a removed one |
+
+The receiver could have read `max_input_delay` from its manifest, but it cannot tell whether the input states capture times, and every page would return 3 s late.
+Input that is unverified, or over 10 s late, would stay on the monitor bus without a message. It is refused with the errors of a `clear` instead, which `trackmesh status` shows.
+
+An independent tester (a model) found that an output which started during a break had no audio stream, and ffmpeg ignored the one that appeared later.
+An output now gets monitor audio as a `mute` leaves it, with its format and without its content.
+
+**What remains.** Delay beyond the stated bound, as for edits. Talkback is not covered if both its ends restart within that bound after it moves to the program.
+
+**Tests:** `crates/host-core/tests/host/breaks.rs`, `crates/protocol/src/change/subscription/tests.rs`, `web/tests/console/talk.test.js`, `web/tests/compositor/talkback.test.js`.

@@ -1,0 +1,20 @@
+# The freezes that the fault campaign still finds
+
+**Found by:** The fault campaign. On seeds 41000000 to 41009999, release 0.2.0 fails 18 schedules. With the first fixes of
+`orphan-keeps-unsubscribed-backup.md` and `no-link-despite-supplier.md`, 6 fail, each with a freeze of at most 800 ms.
+Seeds 43000000 to 43009999, on a later build, gave 13 failures, three of which were then fixed. After the fixes in `proxy-displaces-media.md`,
+`track-added-while-publisher-down.md` and `staged-route-on-slow-director-link.md`, 3 of the seeds 52000000 to 52002999 fail: two by a long edit list, and one
+by full suppliers. These causes remain:
+
+| Scenario | Cause |
+|---|---|
+| `only-supplier-is-full-*` | The link to the publisher fails, and the route's only other member has no room for a copy. No director runs, or a scene change has just removed the subscriber's ancestors, and the director fails before its chain of moves ends. |
+| `unprotected-*` | The relay nodes or uplinks have no room for a backup, as the plan reports, and the parent fails while no director runs. In seed 7000459, the directors fail during a transition, and every member of the route is full or holds its reserve for the same failure. |
+| `slow-director-link-*` | A new route reaches its publisher late, because a slow director connection is noticed only by a ping (51000747), or because the proxy that it has just chosen becomes slow, and is replaced after 1 s (2006007). In seed 62000226, new routes reach their publishers up to 1.9 s late while one replica is partitioned, and subscriptions start 850 ms after their grace period. |
+| `long-edit-list-*` | A track with 2,000 edits starts a new incarnation, or passes a restarted relay node, on a slow uplink. Its frames wait until each subscriber has the new log of about 50 kB, which uses only idle uplink (also seeds 7004849, 52000931 and 52001322). Reusing the previous incarnation's log was not tried. |
+| `proxy-of-all-peers-*` | See `proxy-displaces-media.md`. |
+| `backlog-after-short-outage-*` | A relaying host drops its media for 340 ms, which is less than the deadline. It then sends its backlog oldest first, so its frames leave about 300 ms old, until it defers that standing queue and five more frames are lost. No fix was tried. |
+
+Seeds 3400250 and 7000095 are fixed: `publisher-refuses-orphan.md`.
+
+**Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither seed 2002758 nor 2006007.
