@@ -1,14 +1,24 @@
 import { createPage } from "../support/browser.js";
 
+const MOVED_BUTTON_PATTERN = /^".*" has just moved to the position of /;
+
 /** One browser tab with the console of a cluster's first director. */
 export class ConsolePage {
   /** The text of each confirmation dialog. */
   questions = [];
   acceptsQuestions = false;
+  /**
+   * The console asks before a click on a button that an update has moved in the last second. A
+   * locator clicks the button of its name at any position, so that question is accepted and not
+   * recorded. A test that clicks at a fixed position sets this to false.
+   */
+  acceptsMovedButtons = true;
 
   static async open(browser, cluster) {
     const tab = Object.assign(new ConsolePage(), await createPage(browser), { cluster });
     tab.page.on("dialog", (dialog) => {
+      if (tab.acceptsMovedButtons && MOVED_BUTTON_PATTERN.test(dialog.message()))
+        return dialog.accept();
       if (dialog.type() === "confirm") tab.questions.push(dialog.message());
       return tab.acceptsQuestions ? dialog.accept() : dialog.dismiss();
     });

@@ -79,6 +79,7 @@ after(async () => {
 });
 
 test("a button that moves under the pointer acts only after a question", async () => {
+  tab.acceptsMovedButtons = false;
   const mask = await submitEdit(CAMERA, MASK);
   await tab.openView("Edits");
   await tab.getButton(`Clear edit ${mask.id}`).hover();
@@ -101,6 +102,7 @@ test("a button that moves under the pointer acts only after a question", async (
 });
 
 test("an update between a press and its release does not lose the click", async () => {
+  tab.acceptsMovedButtons = false;
   const mask = await submitEdit(CAMERA, MASK);
   await tab.openView("Edits");
   await tab.getButton(`Clear edit ${mask.id}`).hover();

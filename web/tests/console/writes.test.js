@@ -132,6 +132,7 @@ test("a cell that changes under the pointer is not toggled back without a questi
 });
 
 test("repeated clicks blank once at any interval, and a confirmed Restore ends every producer's blank", async () => {
+  tab.acceptsMovedButtons = false;
   await tab.openView("Show");
   tab.acceptsQuestions = true;
   const listEdits = async () => (await cluster.callSessionApi("edits")).edits;
