@@ -20,6 +20,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Measuring the real show](real-show.md)
 - [Rendition switches and keyframes](rendition-switches.md)
 - [Planner: renditions by slot](renditions-by-slot.md)
+- [Which track a stream goes to](track-mapping.md)
 - [WHIP simulcast](whip-simulcast.md)
 - [WHIP with real encoders](whip.md)
 
@@ -30,10 +31,20 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Composing in the browser](compositor.md)
 - [The crew console](console.md)
 - [The talent's page](talent-page.md)
+- [Windows, invitation files and keys](windows.md)
+
+## Conversation and crew
+
+- [Breaks](breaks.md)
+- [The incident log and the health of sessions](incident-log.md)
+- [Isolated recordings](isolated-recordings.md)
+- [The monitor bus](monitor-bus.md)
+- [The monitor mix](monitor-mix.md)
+- [The crew's multiview](multiview.md)
+- [Silence gate](silence-gate.md)
 
 ## Edits
 
-- [](bug-apply-ends-edits.md)
 - [Suspected bugs of edits, pages and crew commands](edit-leads.md)
 - [Long edit lists](edit-log.md)
 - [Edit offsets and wrong clocks](edit-offsets.md)
@@ -50,7 +61,9 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [The director at 4,000 and 25,000 hosts](director-scaling.md)
 - [Continuing after a restore or a rollback](epochs.md)
 - [Deciding that a host is down](host-liveness.md)
+- [Directors in several regions](leader-placement.md)
 - [Hosts and replicas of another release](other-releases.md)
+- [Restarting beside a dead replica](restart-record.md)
 - [A restore trusts nothing until it is confirmed](restore-confirmation.md)
 - [Versions of the rules for log entries](rules-version.md)
 - [Seats, groups and shared layouts](show-groups.md)
@@ -60,14 +73,19 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 
 ## Planner
 
+- [Bridging a failed link](bridges.md)
 - [Why planned trees with local repair](design-choice.md)
+- [Measured rates, CPU time and small publishers](measured-plans.md)
 - [Planner: cost function and search](planner-search.md)
 - [Planner: transitions between routes](planner-transitions.md)
+- [One relay pool for all sessions](relay-pool.md)
 - [Whole tracks against stripes](stripes.md)
 
 ## Links and repair
 
+- [Congestion without a director: a lower bitrate, a pause, an early keyframe](adaptive-bitrate.md)
 - [Any host as a relay](any-host-relays.md)
+- [A best-effort class, and what each repair mechanism is worth](best-effort.md)
 - [Links that drop media and pass heartbeats](black-holes.md)
 - [Outputs and paths that block silently](blocked-paths.md)
 - [Repair under congestion](congestion.md)
@@ -77,24 +95,23 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Host CPU time: batching, the build profile and late wake-ups](host-cpu.md)
 - [Keeping stale frames out of the local API](host-driver.md)
 - [The cost of 250 hosts](idle-links.md)
+- [Large failures and long paths](large-failures.md)
 - [Link protocol: NACKs, heartbeats and keys](link-protocol.md)
 - [NAT traversal](nat-traversal.md)
 - [Repair when every member of a route is full](offload.md)
 - [One estimator for uplinks and downlinks](one-estimator.md)
 - [Delivery gaps: NACKs, speculative copies and parity](parity.md)
+- [What one core forwards, with encryption](relay-throughput.md)
 - [Repair: triggers, backups and redundancy](repair.md)
 - [Repair on a slow, full uplink](slow-uplink-repair.md)
+- [End-to-end encryption of tracks](track-encryption.md)
 - [Leads on links and capacity](transport-leads.md)
 - [Uplink estimator](uplink-estimator.md)
 - [Keeping the uplink limit through a clock jump](uplink-limit.md)
 
 ## Tests and measurements
 
-- [Congestion without a director: a lower bitrate, a pause, an early keyframe](adaptive-bitrate.md)
 - [Baseline](baseline.md)
-- [A best-effort class, and what each repair mechanism is worth](best-effort.md)
-- [Breaks](breaks.md)
-- [Bridging a failed link](bridges.md)
 - [A campaign that tests repair](campaign-coverage.md)
 - [What the checker treats as a violation](checker.md)
 - [The schedule of CI](ci-schedule.md)
@@ -105,29 +122,14 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Figures of releases 0.1.3 to 0.2.2](figures-up-to-0.2.2.md)
 - [25,000 hosts on one machine](fleet-harness.md)
 - [Fuzzing depth](fuzzing.md)
-- [The incident log and the health of sessions](incident-log.md)
 - [Independent check of the promises](independent-check.md)
-- [Isolated recordings](isolated-recordings.md)
-- [Large failures and long paths](large-failures.md)
-- [Directors in several regions](leader-placement.md)
 - [Runs on many machines](many-machines.md)
-- [Measured rates, CPU time and small publishers](measured-plans.md)
-- [The monitor bus](monitor-bus.md)
-- [The monitor mix](monitor-mix.md)
-- [The crew's multiview](multiview.md)
 - [Network emulator of the process engine](network-emulator.md)
 - [Comparing with iroh-gossip and moq-relay under caps](other-systems.md)
 - [Gating distributions instead of seeds](population-gate.md)
 - [Clock and disk faults on real processes](process-faults.md)
-- [One relay pool for all sessions](relay-pool.md)
-- [What one core forwards, with encryption](relay-throughput.md)
-- [Restarting beside a dead replica](restart-record.md)
-- [Silence gate](silence-gate.md)
 - [Stored logs in the simulator](simulated-disks.md)
 - [One workload and one network model for two engines](simulator.md)
 - [Tests with real deadlines on a machine that stalls](stalled-machines.md)
 - [Review of the tests that changed after 0.1.3](test-changes.md)
-- [End-to-end encryption of tracks](track-encryption.md)
-- [Which track a stream goes to](track-mapping.md)
 - [Where the time goes](where-the-time-goes.md)
-- [Windows, invitation files and keys](windows.md)

@@ -71,7 +71,7 @@ With the stricter checker, campaign seeds 1 to 80 passed.
 
 Every crate depends only on those above it in `docs/architecture.md`. A list of all words in the Rust and JavaScript
 identifiers showed no name against the vocabulary. No public item is unused, and no code reads a scenario's name.
-Eight tests have no assertion in their own body; they fail through a helper or a timeout. The other textual repeats
+Eight tests have no assertion in their own body; they fail through a shared function or a timeout. The other textual repeats
 are derive lists, signatures and route attributes.
 
 ## Design, first review

@@ -1,7 +1,7 @@
 # Limits and defects that the documents had recorded
 
 A model read the manual and this journal at commit a66702a, and listed each limit or open defect that they describe. Many were bugs with a caveat.
-This page gives the outcome of each. *Open* means a row in the [README's known issues](../docs/known-issues.md), and *forced* a limit with its reason.
+This page gives the outcome of each. *Open* means a row in the [known issues](../docs/known-issues.md), and *forced* a limit with its reason.
 Entries of both sources that describe the same thing share a row.
 
 ## Lost changes and wrong answers
@@ -46,7 +46,7 @@ Entries of both sources that describe the same thing share a row.
 | Any local process can replace an encoder | [Fixed](bugs/ingest-without-token-replaces-encoder.md) |
 | IPv6 bypasses a VPN; ICE checks reach the host's LAN | [Fixed](bugs/ipv6-bypasses-vpn.md) for the VPN. The checks [now wait](bugs/checks-reach-own-lan.md) until no other path has worked, because omitting them broke real LANs |
 | Each unknown credential costs a heartbeat round | [Fixed](bugs/requests-without-limits.md) |
-| The TLS key cannot be rotated; a modified host can alter what it relays; WHIP has no ICE restart; 40,000 hosts do not connect | Features, or beyond the brief |
+| The TLS key cannot be rotated; a modified host can alter what it relays; WHIP has no ICE restart; 40,000 hosts do not connect | Features, or out of scope |
 
 ## Freezes and availability
 

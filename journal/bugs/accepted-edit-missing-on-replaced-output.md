@@ -14,3 +14,5 @@ Another independent tester (a model) showed 31 such frames with an encoder that 
 each edit `indeterminate` for 12 s after every crash. That was not built. See `known_issue_an_unreported_stop_hides_the_leading_frames_of_local_readers`.
 
 **Tests.** `an_edit_is_not_accepted_if_a_replaced_process_has_run_past_its_target`, `a_renewed_publisher_accepts_a_target_that_only_another_of_its_tracks_has_passed`.
+
+**The open case was fixed later** by [a bound on the lead](../edit-settlement.md#the-lead-of-a-stopped-process). Its test is now `an_edit_is_not_accepted_within_the_frame_lead_of_an_unreported_stop`.

@@ -1,6 +1,6 @@
 # With jitter on a downlink, shed video returns late
 
-- **Found by** an independent tester (a model). A downlink with 0 to 50 ms of jitter fell to 2 Mbps for 6 s. Its video returned 7 to 27 s after the capacity, and after 2 s without the jitter. **Open.**
+- **Found by** an independent tester (a model). A downlink with 0 to 50 ms of jitter fell to 2 Mbps for 6 s. Its video returned 7 to 27 s after the capacity, and after 2 s without the jitter.
 - **Cause.** An increase needs two consecutive probes that pass 10% more than the estimate. Jitter reads as the probe's own queue, which lowers its result and delays the next probe by 1.5 s.
 - **Test:** `known_issue_jitter_on_a_downlink_delays_the_return_of_its_tracks`.
 
@@ -20,3 +20,5 @@ The return is over 40 seeds and capped at 60 s. The other columns sum 16 lasting
 
 Attempt 2 is the cheapest, and changed nothing with up to 10 ms of jitter. All rows include the first failed attempt for [a policed downlink](policed-downlink-undetected.md),
 which moves the first row by about 1%. A probe of 120 ms is too short to resolve 25% of rate under this jitter, so a fix probably needs longer probes.
+
+**The open case was fixed later** by [one estimator](../one-estimator.md). Its test is now `tracks_return_within_4_s_on_a_downlink_with_jitter`.

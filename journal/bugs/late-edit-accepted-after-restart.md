@@ -22,3 +22,5 @@ readers got have no witness.
 **Still open.** Subscribers skip a restarted publisher until its timestamps pass those of its previous process. Delivering earlier would
 make timestamps decrease, and moving its clock forward would apply scheduled edits early. No fix was built.
 Test: `known_issue_a_restarted_publisher_is_skipped_for_the_lead_of_its_previous_process`.
+
+**The open case was fixed later** in commit 69fe3699. Its test is now `a_restarted_publisher_resumes_after_a_previous_process_that_was_ahead`.

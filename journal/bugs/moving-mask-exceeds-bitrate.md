@@ -75,7 +75,7 @@ The test's drag takes 31 kbps for 25 instead of 45, and 22 after its first four 
 
 **Test:** `a_moving_mask_over_a_slow_dark_source_keeps_to_the_bitrate`.
 
-## A slowly moving mask keeps a strip in a reduced output (open)
+## A slowly moving mask keeps a strip in a reduced output
 
 **Found by:** An independent tester (a model). With a mask that moved by one source pixel in each picture, up to 6 columns of dark content stayed at its edge in a 320x180 rendition.
 
@@ -85,3 +85,5 @@ The test's drag takes 31 kbps for 25 instead of 45, and 22 after its first four 
 But another tester (a model) showed that the extra keyframes drove the quantizer to 51: 183 of 311 pictures lost their unmasked dark content, and 26 to 43 still had visible samples in the mask, against 66 to 68.
 
 **Test:** `known_issue_a_slowly_moving_mask_keeps_dark_content_in_a_reduced_output`.
+
+**The open case was fixed later** by [a new design](../moving-masks.md). Its test is now `a_slowly_moving_mask_keeps_no_dark_content_in_a_reduced_output`.

@@ -1,4 +1,4 @@
-# Earlier random loss hides a slow uplink for 27 s (open)
+# Earlier random loss hides a slow uplink for 27 s
 
 - **Found by** an independent tester (a model). An uplink lost 25% of its packets for 4 s, and then fell to 1.8 Mbps with a 10 ms queue. Nothing was shed for 27 s,
   and about 60 of 640 video frames arrived.
@@ -8,3 +8,5 @@
 - **Tried and undone:** ending the suspension after 1 s without loss. It passed the script too, but each new period of random loss then cost a decrease.
   With 25% loss for 3 of every 5 s, a simulated host with two peers reported a lower estimate for 15.5 of 60 s. It is 1.4 s otherwise.
 - **Test:** `known_issue_earlier_random_loss_hides_a_shallow_bottleneck`.
+
+**The open case was fixed later** by [one estimator](../one-estimator.md). Its test is now `earlier_random_loss_hides_no_shallow_bottleneck`.

@@ -7,3 +7,5 @@
 - **Cost.** With one remote peer, a bottleneck that drops packets without delaying them is not detected:
   `known_issue_lan_with_one_remote_peer_misses_a_bottleneck_with_a_shallow_queue`. One with a long queue still is.
 - **Test:** `loss_at_the_only_remote_peer_leaves_the_estimate_unchanged`.
+
+**The open case was fixed later** by [one estimator](../one-estimator.md). Its test is now `lan_with_one_remote_peer_detects_a_bottleneck_with_a_shallow_queue`.

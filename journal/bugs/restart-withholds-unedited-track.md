@@ -1,4 +1,4 @@
-# A restart takes a late encoder's track off the air although it has no edit (open)
+# A restart takes a late encoder's track off the air although it has no edit
 
 **Found by:** A review of release 0.2.1 (by a model). After a pause of a recording in OBS, a restart or renewal of the host withheld the track for the pause's length beyond 10 s.
 

@@ -73,3 +73,5 @@ join it and are cut off. All disks are lost, the backup is restored, and the cre
 same in both, for as long as the partition lasts, so it gives the same verdict: `accepted` is wrong in the second, and anything else ends `accepted` for every new
 session in the first. A time limit would be sound only if a publisher stopped without directors, which P5 forbids. The same holds for a lost spare that is cut off with each
 host that saw its join. Only a person can tell the histories apart, so docs/api.md says what `accepted` does not cover.
+
+**Superseded** by [the confirmation of a restore](../restore-confirmation.md), which also ends the open cases above.

@@ -20,3 +20,5 @@ and its subscriber, the subscriber's spare is taken for the same machine: the ba
 **Tests.** `hosts_that_may_have_joined_after_the_backup_are_exposed_if_a_spare_replaces_their_publisher`,
 `the_join_of_a_new_process_does_not_show_that_a_publisher_of_the_lost_history_has_stopped`,
 `known_issue_a_spare_with_a_copied_key_ends_the_exposure_of_a_subscriber_of_the_lost_history`.
+
+**Superseded** by [the confirmation of a restore](../restore-confirmation.md), which also ends the open cases above.

@@ -1,4 +1,4 @@
-# A slow downlink silences its host while no director runs (open)
+# A slow downlink silences its host while no director runs
 
 **Found by:** A review of the transport (by a model), reproduced in the simulator. Behind a queue of 600 ms, the host got no frame until the fault ended.
 
@@ -23,3 +23,5 @@ The signal is new, and an older parent ignores it.
 A next attempt needs measured bitrates, and a faster return of the estimate.
 
 **Test:** `known_issue_a_slow_downlink_without_directors_silences_its_host`.
+
+**The open case was fixed later** by [a local pause of the largest videos](../adaptive-bitrate.md). Its test is now `a_slow_downlink_without_directors_keeps_its_audio`.

@@ -56,3 +56,5 @@ Probes stay noisy: over 120 seeds of the second test, the median estimate is typ
 - **Cost.** Behind such a sender, a slow downlink is shed after 3 to 6 s instead of 2:
   `known_issue_jitter_at_the_only_sender_delays_the_detection_of_a_slow_downlink`. Without the announcement, a slow uplink was misattributed for up to 20 s.
 - **Test:** `slow_downlink_behind_the_only_link_is_detected_although_jitter_delays_all_links_of_its_sender`.
+
+**The open case was fixed later** by [one estimator](../one-estimator.md). Its test is now `jitter_at_the_only_sender_does_not_delay_the_detection_of_a_slow_downlink`.

@@ -24,3 +24,5 @@
   longer symmetric path with another offset, and delay that changes direction at once equals a clock step.
 - **Open, not tried.** If the sender's clock jumps forward while the receiver is paused, the buffered packets look younger by the jump. The kernel's arrival
   times could show it: `known_issue_a_clock_jump_while_the_peer_is_paused_makes_buffered_messages_look_younger`.
+
+**The open case was fixed later** in commit be75f76e. Its test is now `clock_jump_while_the_peer_is_paused_keeps_the_age_of_buffered_messages`.
