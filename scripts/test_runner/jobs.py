@@ -19,6 +19,9 @@ class Rule:
     #: Whether `--quick` includes the job.
     is_quick: bool = False
     timeout_s: int = 15 * 60
+    #: Whether the job records until it has seen enough without stalls. Such jobs run last, with no
+    #: other beside them, and the rest of `--stall-timeout` is added to their timeout.
+    is_stall_limited: bool = False
 
 
 # The first rule whose pattern matches the start of a job's name applies. Jobs start in the order
@@ -34,7 +37,13 @@ RULES = [
     Rule(r".*::(the_duration_of_a_change|resolving_a_spelling)", core_count=1, is_quick=True),
     Rule(r"trackmesh-(checker|director-core|host-core|media|planner)[ /]", is_quick=True),
     Rule(r"trackmesh-(protocol|test-support|transport)[ /]", is_quick=True),
-    Rule(r"web/(promises/promises|partitions/partitions)\.", core_count=6),
+    # These start recordings for 12 minutes; see web/tests/support/recordings.js.
+    Rule(
+        r"web/(promises/promises|partitions/partitions)\.",
+        core_count=8,
+        timeout_s=20 * 60,
+        is_stall_limited=True,
+    ),
     Rule(r"web/encoders/", core_count=3),
     Rule(r"web/", core_count=4),
     # This test runs one host for each core, up to 12.

@@ -72,8 +72,17 @@ def run_tests(arguments: argparse.Namespace, scheduler: Scheduler, report: Repor
     if not arguments.lint and any(job.name.startswith("web/windows/") for job in jobs):
         # This lint builds the program that they run.
         scheduler.start_job(create_lint_job("windows"), cores=[])
-    for description, has_deadlines in [("on virtual time", False), ("with real deadlines", True)]:
-        phase_jobs = [job for job in jobs if (job.rule.core_count > 0) == has_deadlines]
+    for description, has_deadlines, is_stall_limited in [
+        ("on virtual time", False, False),
+        ("with real deadlines", True, False),
+        ("that record faults in real time", True, True),
+    ]:
+        phase_jobs = [
+            job
+            for job in jobs
+            if (job.rule.core_count > 0, job.rule.is_stall_limited)
+            == (has_deadlines, is_stall_limited)
+        ]
         print_phase(f"{len(phase_jobs)} jobs {description}, on {len(scheduler.cores)} cores")
         scheduler.run_jobs(phase_jobs)
     print_phase("finished")

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from jobs import RULES, Job
-from stalls import StallMonitor
+from stalls import StallMonitor, StolenTime
 
 POLL_INTERVAL_S = 0.01
 #: From SIGTERM to SIGKILL.
@@ -30,6 +30,7 @@ class Result:
     wall_s: float
     cpu_s: float
     log_path: Path
+    stolen_time: StolenTime
 
 
 def list_available_cores() -> list[int]:
@@ -39,14 +40,16 @@ def list_available_cores() -> list[int]:
 
 
 class Process:
-    def __init__(self, job: Job, cores: list[int], directory: Path) -> None:
+    def __init__(self, job: Job, cores: list[int], directory: Path, stall_timeout_s: int) -> None:
         self.job, self.cores, self.directory = job, cores, directory
-        self.timeout_s = job.rule.timeout_s
+        self.timeout_s = job.rule.timeout_s + stall_timeout_s
+        self.stolen_time = StolenTime()
         self.log_path = directory.with_suffix(".log")
         self.started_at_s = time.monotonic()
         self.is_timed_out = False
         directory.mkdir()
-        own_directories = dict.fromkeys(["TMPDIR", "XDG_DATA_HOME"], str(directory))
+        environment = dict.fromkeys(["TMPDIR", "XDG_DATA_HOME"], str(directory))
+        environment["STALL_TIMEOUT_S"] = str(stall_timeout_s)
         is_pinned = job.rule.core_count > 0 and hasattr(os, "sched_setaffinity")
         pinning_argv = ["taskset", "--cpu-list", ",".join(map(str, cores))] if is_pinned else []
         with self.log_path.open("w") as log:
@@ -54,7 +57,7 @@ class Process:
             self.child = subprocess.Popen(
                 pinning_argv + job.argv,
                 cwd=job.directory,
-                env={**os.environ, **job.environment, **own_directories},
+                env={**os.environ, **job.environment, **environment},
                 stdin=subprocess.DEVNULL,
                 stdout=log,
                 stderr=log,
@@ -86,7 +89,8 @@ class Process:
             failure = f"exit_code={self.child.returncode}"
         else:
             shutil.rmtree(self.directory, ignore_errors=True)
-        return Result(self.job, failure, wall_s, usage.ru_utime + usage.ru_stime, self.log_path)
+        cpu_s = usage.ru_utime + usage.ru_stime
+        return Result(self.job, failure, wall_s, cpu_s, self.log_path, self.stolen_time)
 
 
 class Scheduler:
@@ -109,7 +113,9 @@ class Scheduler:
         self.started_count += 1
         # Short, because the path of a Unix socket in it is limited to 108 bytes.
         directory = self.log_directory / str(self.started_count)
-        self.processes.append(Process(job, cores, directory))
+        remaining_s = max(round(self.stall_deadline_s - time.monotonic()), 0)
+        stall_timeout_s = remaining_s if job.rule.is_stall_limited else 0
+        self.processes.append(Process(job, cores, directory, stall_timeout_s))
 
     def run_jobs(self, jobs: list[Job]) -> None:
         """Returns when `jobs` and those that `start_job` has started have ended."""
@@ -124,7 +130,9 @@ class Scheduler:
                 self.wait_until_stalls_end()
             while self.processes and not self.collect_results():
                 time.sleep(POLL_INTERVAL_S)
-                self.stall_monitor.sample_cores()
+                stolen_ticks = self.stall_monitor.sample_cores()
+                for process in self.processes:
+                    process.stolen_time.add_sample(stolen_ticks, process.cores)
 
     def may_wait(self) -> bool:
         return time.monotonic() < self.stall_deadline_s

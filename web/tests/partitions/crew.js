@@ -1,8 +1,9 @@
 // A crew client that records each request, and repeats it with its key until it has a result.
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { sendRequest, summarizeManifest } from "./processes.js";
+import { summarizeManifest } from "./processes.js";
 import { getTime, record, reportViolation } from "./record.js";
+import { RequestThread } from "./request-thread.js";
 
 export const SESSION_PATH = "/v1/sessions/show";
 const RETRY_TIMEOUT_MS = 90_000;
@@ -13,6 +14,7 @@ export const isResult = ({ status }) =>
 export class Crew {
   #requestCount = 0;
   #keyCount = 0;
+  #thread = new RequestThread();
 
   constructor(replicas, token) {
     this.replicas = replicas;
@@ -24,7 +26,7 @@ export class Crew {
   }
 
   sendToReplica(replica, route, options) {
-    return sendRequest(`https://${replica.address}:7400${route}`, this.token, options);
+    return this.#thread.sendRequest(`https://${replica.address}:7400${route}`, this.token, options);
   }
 
   /** Calls `sendAttempt` with each replica in turn, until the response is a result. */

@@ -2,14 +2,12 @@
 import assert from "node:assert/strict";
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import os from "node:os";
 import path from "node:path";
 import test from "node:test";
-import v8 from "node:v8";
 
+import { CLIENT_NODE_OPTIONS, checkRecordings } from "../support/recordings.js";
 import { checkRecord, summarizeFindings } from "./checks.js";
-import { sumDurations } from "./stalls.js";
+import { measureSteps, sumDurations } from "./stalls.js";
 
 const { env } = process;
 env.PATH += ":/usr/sbin:/sbin";
@@ -60,48 +58,39 @@ function findSkipReason() {
 }
 
 async function recordShow(outputDirectory) {
-  const command = [process.execPath, path.join(import.meta.dirname, "run.js"), outputDirectory];
+  const script = path.join(import.meta.dirname, "run.js");
+  const command = [process.execPath, ...CLIENT_NODE_OPTIONS, script, outputDirectory];
   const child = spawn("unshare", [...NAMESPACE_OPTIONS, ...command], { stdio: "inherit" });
   const [exitCode] = await once(child, "exit");
   assert.equal(exitCode, 0, "exit code of run.js");
-  return path.join(outputDirectory, "record.v8");
+}
+
+function requireNoFindings(findings) {
+  if (findings.length > 0) assert.fail(summarizeFindings(findings).join("\n"));
+}
+
+async function checkRecording(record, recording) {
+  const { coverage, longestTimes, wrongAnswers, exceededLimits } = checkRecord(record);
+  const { seed, stalls } = record;
+  const stalledMs = Math.round(sumDurations(stalls));
+  recording.steps = measureSteps(record);
+  recording.printDiagnostic(`seed=${seed} stalls=${stalls.length} stalledMs=${stalledMs}`);
+  recording.printDiagnostic(`coverage: ${JSON.stringify(coverage)}`);
+  recording.printDiagnostic(`longest times in ms: ${JSON.stringify(longestTimes)}`);
+
+  await recording.runCheck("every answer is right", () => requireNoFindings(wrongAnswers));
+  await recording.runCheck("no time limit is exceeded", () => requireNoFindings(exceededLimits));
+  const minimums = record.isDefaultRun ? MINIMUM_COVERAGE_OF_DEFAULT_STEPS : MINIMUM_COVERAGE;
+  await recording.requireMinimums(
+    Object.entries(minimums).map(([name, minimum]) => [name, coverage[name] ?? 0, minimum]),
+  );
 }
 
 test("the promises hold through partitions", { skip: findSkipReason() }, async (context) => {
-  const outputDirectory = path.resolve(
-    env.PARTITIONS_OUTPUT_DIRECTORY ?? mkdtempSync(path.join(os.tmpdir(), "partitions-")),
-  );
-  mkdirSync(outputDirectory, { recursive: true });
-  const recordFile = env.PARTITIONS_RECORD_FILE ?? (await recordShow(outputDirectory));
-  const record = v8.deserialize(readFileSync(recordFile));
-  const findings = checkRecord(record);
-  const stalledMs = Math.round(sumDurations(record.stalls));
-  context.diagnostic(`seed=${record.seed} stalls=${record.stalls.length} stalledMs=${stalledMs}`);
-  context.diagnostic(`coverage: ${JSON.stringify(findings.coverage)}`);
-  context.diagnostic(`longest times in ms: ${JSON.stringify(findings.longestTimes)}`);
-
-  let hasFailed = false;
-  const requireEmpty = (lines) => {
-    hasFailed ||= lines.length > 0;
-    if (lines.length > 0) assert.fail([...lines, `Logs: ${outputDirectory}`].join("\n"));
-  };
-  await context.test("every answer is right", () => {
-    requireEmpty(summarizeFindings(findings.wrongAnswers));
+  await checkRecordings(context, {
+    recordShow,
+    checkRecord: checkRecording,
+    outputDirectory: env.PARTITIONS_OUTPUT_DIRECTORY,
+    recordFiles: env.PARTITIONS_RECORD_FILE,
   });
-  await context.test("no time limit is exceeded", () => {
-    requireEmpty(summarizeFindings(findings.exceededLimits));
-  });
-  await context.test("stalls take at most a tenth of the run", () => {
-    const runMs = Math.round(record.end - record.steps[0].start);
-    requireEmpty(stalledMs > runMs / 10 ? [`stalledMs=${stalledMs}, runMs=${runMs}`] : []);
-  });
-  await context.test("the checks have judged enough cases", () => {
-    const minimums = record.isDefaultRun ? MINIMUM_COVERAGE_OF_DEFAULT_STEPS : MINIMUM_COVERAGE;
-    requireEmpty(
-      Object.entries(minimums)
-        .filter(([name, minimum]) => (findings.coverage[name] ?? 0) < minimum)
-        .map(([name, minimum]) => `${name}=${findings.coverage[name] ?? 0}, expected ${minimum}`),
-    );
-  });
-  if (!hasFailed && !env.PARTITIONS_OUTPUT_DIRECTORY) rmSync(outputDirectory, { recursive: true });
 });

@@ -151,14 +151,14 @@ export class HostProcess extends NodeProcess {
         const payloadOffset = 4 + message.readUInt32BE();
         const metadata = JSON.parse(message.subarray(4, payloadOffset));
         const payload = message.subarray(payloadOffset);
-        const frame = {
-          ...metadata,
+        // Spread syntax takes more memory here, and its collection stalls the client.
+        const frame = Object.assign(metadata, {
           edits: metadata.edits.map(({ id }) => id),
           time: getTime(),
           host: this.machine.name,
           processIndex: this.entry.index,
           payloadSize: payload.length,
-        };
+        });
         if (payload.length > 0) {
           const [, source, sendTime] = payload.toString("latin1", 0, 64).split(/[ ;]/);
           const expected = createPayload(frame.track, source, sendTime, payload.length);

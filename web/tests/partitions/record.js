@@ -2,6 +2,7 @@
 import { readFileSync, readdirSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { monitorStolenTime } from "../support/stolen-time.js";
 import { STALL_SAMPLE_INTERVAL_MS } from "./stalls.js";
 
 /** A wait of this length fails under any load. */
@@ -54,7 +55,7 @@ export async function waitUntil(name, limitMs, isDone, describe = () => "") {
   return isComplete;
 }
 
-/** Records each interval in which this client, or a thread of a host, waited for a CPU. */
+/** Records each interval in which this client, a thread of a host or a core waited for a CPU. */
 export function monitorStalls(getHostPids) {
   const addStall = (durationMs) => {
     if (durationMs > STALL_THRESHOLD_MS) record.stalls.push({ end: getTime(), durationMs });
@@ -66,8 +67,12 @@ export function monitorStalls(getHostPids) {
   }, 10);
 
   const runQueueTimes = new Map();
+  // A thread can wait for a stolen core, so only the longest wait of a sample counts.
+  let longestMs = 0;
+  monitorStolenTime(STALL_THRESHOLD_MS, getTime, ({ durationMs }) => {
+    longestMs = Math.max(longestMs, durationMs);
+  });
   setInterval(() => {
-    let longestMs = 0;
     for (const pid of getHostPids()) {
       try {
         for (const thread of readdirSync(`/proc/${pid}/task`)) {
@@ -81,5 +86,6 @@ export function monitorStalls(getHostPids) {
       }
     }
     addStall(longestMs);
+    longestMs = 0;
   }, STALL_SAMPLE_INTERVAL_MS);
 }

@@ -22,3 +22,12 @@ export function isWithinLimit(stalls, interval, limitMs, repairMs) {
   const followsStall = findStalls(stalls, { start: end - repairMs, end }).length > 0;
   return excessMs <= 0 || (followsStall && excessMs <= repairMs);
 }
+
+/** Returns each step's duration as `size`, and what its stalls leave of it as `unstalledSize`. */
+export function measureSteps({ steps, stalls, end: runEnd }) {
+  return steps.map(({ name, start }, index) => {
+    const end = steps[index + 1]?.start ?? runEnd;
+    const stalledMs = sumDurations(stalls.filter((stall) => start < stall.end && stall.end <= end));
+    return { name, size: end - start, unstalledSize: Math.max(end - start - stalledMs, 0) };
+  });
+}

@@ -154,6 +154,7 @@ export const MUTATIONS = {
     "a delay of 501 ms": ({ deliveries: [first] }) => ({
       deliveries: [{ ...first, timeMs: first.timeMs + 501 }],
       stalls: [],
+      stolenIntervals: [],
     }),
   },
   checkFreezes: {

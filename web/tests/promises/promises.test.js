@@ -1,13 +1,12 @@
 // Records real clients while nodes fail under load, and checks the record against each promise.
 // docs/testing.md lists the environment variables.
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync } from "node:fs";
-import { readFile } from "node:fs/promises";
-import { tmpdir } from "node:os";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
 import path from "node:path";
 import { test } from "node:test";
-import { deserialize } from "node:v8";
 
+import { CLIENT_NODE_OPTIONS, checkRecordings } from "../support/recordings.js";
 import { listSavedChanges } from "./checks/common.js";
 import * as delivery from "./checks/delivery.js";
 import * as edits from "./checks/edits.js";
@@ -16,31 +15,14 @@ import * as manifest from "./checks/manifest.js";
 import * as recovery from "./checks/recovery.js";
 import * as traffic from "./checks/traffic.js";
 import { MUTATIONS } from "./mutations.js";
-import { recordRun } from "./run.js";
 
-/** Returns a directory that remains only if a test fails. */
-function createOutputDirectory() {
-  const directory = mkdtempSync(path.join(tmpdir(), "promises-"));
-  process.on("exit", (exitCode) => {
-    if (exitCode === 0) rmSync(directory, { recursive: true });
-    else console.error(`Logs: ${directory}`);
-  });
-  return directory;
+async function recordShow(outputDirectory) {
+  const script = path.join(import.meta.dirname, "record.js");
+  const commandArguments = [...CLIENT_NODE_OPTIONS, script, outputDirectory];
+  const child = spawn(process.execPath, commandArguments, { stdio: "inherit" });
+  const [exitCode] = await once(child, "exit");
+  assert.equal(exitCode, 0, "exit code of record.js");
 }
-
-const { env } = process;
-const record = env.PROMISES_RECORD_FILE
-  ? deserialize(await readFile(env.PROMISES_RECORD_FILE))
-  : await recordRun({
-      seed: Number(env.PROMISES_SEED ?? 1),
-      hostCount: Number(env.PROMISES_HOSTS ?? 6),
-      directorCount: Number(env.PROMISES_DIRECTORS ?? 3),
-      roundCount: Number(env.PROMISES_ROUNDS ?? 1),
-      isExtended: env.PROMISES_EXTENDED === "1",
-      outputDirectory: env.PROMISES_OUTPUT_DIRECTORY ?? createOutputDirectory(),
-    });
-
-const MAX_STALLED_SHARE = 0.1;
 
 /** Omits the intervals around a stall, in which the proxy counts datagrams later than they were sent. */
 function getMaxUplinkUtilization({ traffic: { samples }, uplinkLimitBps, stalls }) {
@@ -70,24 +52,10 @@ function getMinProxiedShare({ steps, traffic: { samples } }) {
   return Math.min(...shares);
 }
 
-test("every node recovers and every request gets a definite response", () => {
-  assert.deepEqual(record.errors, []);
-});
-
-const expectedFrames = delivery.listExpectedFrames(record).flatMap((period) => period.frames);
-const checkedFrames = delivery.omitStalledFrames(record, expectedFrames);
-
-test("stalls of the clients exclude few frames", (context) => {
-  const stalledShare = 1 - checkedFrames.length / expectedFrames.length;
-  const summary = `clientStalls=${record.stalls.length} stalledShare=${stalledShare}`;
-  context.diagnostic(summary);
-  assert(
-    stalledShare <= MAX_STALLED_SHARE,
-    `inconclusive: ${summary}, expected at most ${MAX_STALLED_SHARE}; run on a machine with less load`,
-  );
-});
-
-test("the record exercises every promise", (context) => {
+/** Returns the minimum counts of a record as `[name, value, minimum]`, and prints its figures. */
+function measureRecord(record, recording) {
+  const expectedFrames = delivery.listExpectedFrames(record).flatMap((period) => period.frames);
+  const checkedFrames = delivery.omitStalledFrames(record, expectedFrames);
   const verdicts = edits.listVerdicts(record).map(({ verdict, reason }) => reason ?? verdict);
   const countVerdicts = (name) => verdicts.filter((verdict) => verdict === name).length;
   const freezesMs = delivery.listFreezes(record).map(({ startMs, endMs }) => endMs - startMs);
@@ -95,7 +63,10 @@ test("the record exercises every promise", (context) => {
   const subscriptionStarts = recovery.listSubscriptionStarts(record);
   const getMaxElapsedMs = (items) => Math.round(Math.max(...items.map((item) => item.elapsedMs)));
   // Only printed: these are results, or depend on timing.
-  for (const [name, value] of Object.entries({
+  const figures = {
+    stalls: record.stalls.length,
+    stolenIntervals: record.stolenIntervals.length,
+    checkedFrames: checkedFrames.length,
     missedFrames: checkedFrames.filter(({ isMissed }) => isMissed).length,
     maxFreezeMs: Math.round(Math.max(0, ...freezesMs)),
     maxSubscriptionStartMs: getMaxElapsedMs(subscriptionStarts),
@@ -103,13 +74,12 @@ test("the record exercises every promise", (context) => {
     hostsOnPausedFollower: subscriptionStarts[0]?.pause.connectedHosts.length,
     reconstructedFragments: getCounterTotal(record, "reconstructed_fragments"),
     rateLimitedChanges: record.floodResponses.filter(({ status }) => status === 429).length,
-  })) {
-    context.diagnostic(`${name}=${value}`);
-  }
-  for (const [name, value, minimum] of [
+  };
+  const minimums = [
     ["faults", record.faults.length, 20],
     ["deliveredFrames", record.deliveries.length, 30_000],
-    ["checkedFrames", checkedFrames.length, 30_000],
+    // Nine tenths of them must be unstalled, which are over 30,000.
+    ["expectedFrames", expectedFrames.length, 34_000],
     ["subscriptionsInFollowerPause", subscriptionStarts.length, record.hosts.length],
     ["undecodableGaps", [...recovery.listUndecodableGaps(record)].length, 1],
     ["minProxiedShare", getMinProxiedShare(record), 0.98],
@@ -122,24 +92,63 @@ test("the record exercises every promise", (context) => {
     ["tooLateEdits", countVerdicts("too_late"), 10],
     ["indeterminateEdits", countVerdicts("indeterminate"), 1],
     ["maxUplinkUtilization", getMaxUplinkUtilization(record), 0.8],
-  ]) {
-    context.diagnostic(`${name}=${value}`);
-    assert(value >= minimum, `${name}=${value}, expected at least ${minimum}`);
-  }
-});
+  ];
+  const entries = [...Object.entries(figures), ...minimums];
+  recording.printDiagnostic(entries.map(([name, value]) => `${name}=${value}`).join(" "));
+  return minimums;
+}
 
-const extendedChecks = record.impairments.length > 0 ? impairments : {};
-const checks = { ...manifest, ...delivery, ...edits, ...recovery, ...traffic, ...extendedChecks };
-for (const [name, check] of Object.entries(checks)) {
-  if (!name.startsWith("check")) continue;
-  test(name, async (context) => {
-    const violations = [...check(record)];
-    const summary = `${violations.length} violations:\n${violations.slice(0, 12).join("\n")}`;
-    assert(violations.length === 0, summary);
+/**
+ * Requires `check` to reject a mutated record. Most mutations also remove the stalls, which alone
+ * can cause violations, so this returns whether the mutation has caused another.
+ */
+function requireRejection(check, record, fields) {
+  const violations = check({ ...record, ...fields });
+  const first = violations.next();
+  assert(!first.done, "the mutated record has no violation");
+  if (!fields.stalls || record.stalls.length === 0) return true;
+  const stallViolations = new Set(check({ ...record, stalls: [] }));
+  return [first.value, ...violations].some((violation) => !stallViolations.has(violation));
+}
+
+async function checkRecord(record, recording) {
+  await recording.runCheck("every node recovers and every request gets a definite response", () =>
+    assert(record.errors.length === 0, record.errors.join("\n")),
+  );
+  recording.steps = delivery.measureSteps(record);
+  await recording.requireMinimums(measureRecord(record, recording));
+
+  const extendedChecks = record.impairments.length > 0 ? impairments : {};
+  const checks = { ...manifest, ...delivery, ...edits, ...recovery, ...traffic, ...extendedChecks };
+  for (const [name, check] of Object.entries(checks)) {
+    if (!name.startsWith("check")) continue;
+    await recording.runCheck(name, () => {
+      const violations = [...check(record)];
+      const summary = `${violations.length} violations:\n${violations.slice(0, 12).join("\n")}`;
+      assert(violations.length === 0, summary);
+    });
     for (const [description, mutateRecord] of Object.entries(MUTATIONS[name])) {
-      await context.test(`rejects ${description}`, () => {
-        assert(!check({ ...record, ...mutateRecord(record) }).next().done);
+      await recording.runCheck(`${name} rejects ${description}`, () => {
+        const hasOwnViolation = requireRejection(check, record, mutateRecord(record));
+        recording.coverage.set(`a violation that only ${description} causes`, hasOwnViolation);
       });
     }
-  });
+  }
 }
+
+test("the promises hold through faults", async (context) => {
+  const lossStepFrames = [];
+  const hasPassed = await checkRecordings(context, {
+    recordShow,
+    async checkRecord(record, recording) {
+      await checkRecord(record, recording);
+      lossStepFrames.push(delivery.omitStalledFrames(record, delivery.listLossStepFrames(record)));
+    },
+    outputDirectory: process.env.PROMISES_OUTPUT_DIRECTORY,
+    recordFiles: process.env.PROMISES_RECORD_FILE,
+  });
+  if (!hasPassed) return;
+  const subject = "steps with datagram loss in all recordings";
+  const violations = delivery.requireOnTimeShare({ stalls: [] }, subject, lossStepFrames.flat());
+  assert.deepEqual([...violations], []);
+});

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { hash } from "node:crypto";
 import { once, setMaxListeners } from "node:events";
-import { cp, mkdir, writeFile } from "node:fs/promises";
+import { cp, writeFile } from "node:fs/promises";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { serialize } from "node:v8";
@@ -9,7 +9,7 @@ import { Worker } from "node:worker_threads";
 
 import { Cluster } from "../support/cluster.js";
 import { DEADLINE_MS } from "./checks/common.js";
-import { getTimeMs, recordStalls } from "./clock.js";
+import { getTimeMs, recordStalls, recordStolenTime } from "./clock.js";
 import { CrewClient, MARKER_TRACK } from "./crew-client.js";
 import { EXTENDED_STEPS } from "./extended-faults.js";
 import {
@@ -72,6 +72,7 @@ class Run {
     refusals: [],
     stalls: [],
     steps: [],
+    stolenIntervals: [],
   };
   #controller = new AbortController();
   signal = this.#controller.signal;
@@ -213,7 +214,6 @@ class Run {
   }
 
   async writeOutput(outputDirectory) {
-    await mkdir(outputDirectory, { recursive: true });
     // With 12 hosts, the record as JSON exceeds the maximum length of a string.
     await writeFile(path.join(outputDirectory, "record.v8"), serialize(this.record));
     for (const node of [...this.directors, ...this.hosts]) {
@@ -222,7 +222,7 @@ class Run {
   }
 }
 
-/** Plays a show under every fault on a new cluster, and returns its record. */
+/** Plays a show under every fault on a new cluster, and writes its record to `outputDirectory`. */
 export async function recordRun({
   seed,
   hostCount,
@@ -236,17 +236,16 @@ export async function recordRun({
   const cluster = await Cluster.start({ hostCount, directorCount, extraArguments });
   const run = new Run(cluster, seed, uplinkLimitBps);
   const recordError = (error) => run.record.errors.push(error.stack);
-  const stallTimer = recordStalls(run.record.stalls);
+  const stallTimers = [recordStalls(run.record.stalls), recordStolenTime(run.record)?.unref()];
   try {
     await run.playShow(roundCount, isExtended).catch(recordError);
     await run.stopClients();
     await run.crew.readFinalState().catch(recordError);
-    clearInterval(stallTimer);
+    for (const timer of stallTimers) clearInterval(timer);
     for (const node of [...run.directors, ...run.hosts]) {
       run.record.errors.push(...(await node.listPanics()));
     }
-    if (outputDirectory) await run.writeOutput(outputDirectory);
-    return run.record;
+    await run.writeOutput(outputDirectory);
   } finally {
     await Promise.all([...run.directors, ...run.hosts].map((node) => node.killChild()));
     await cluster.stop();

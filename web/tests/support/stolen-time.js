@@ -22,20 +22,29 @@ function readStolenTimesMs(cores) {
 }
 
 /**
- * Returns a list that grows until the test ends: the intervals, on `performance.now()`, in which
- * a hypervisor withheld a core for at least `minDurationMs`. No program under test can cause one.
+ * Calls `onStolenTime({startMs, endMs, durationMs})`, with times of `getTimeMs`, whenever a
+ * hypervisor has withheld a core for at least `minDurationMs`. No program under test can cause that.
+ * Returns the timer.
  */
-export function recordStolenIntervals(test, minDurationMs) {
-  const intervals = [];
-  if (!existsSync("/proc/stat")) return intervals;
+export function monitorStolenTime(minDurationMs, getTimeMs, onStolenTime) {
+  if (!existsSync("/proc/stat")) return undefined;
   const cores = listAllowedCores();
-  let [sampledAtMs, stolenTimesMs] = [performance.now(), readStolenTimesMs(cores)];
-  const timer = setInterval(() => {
-    const [endMs, timesMs] = [performance.now(), readStolenTimesMs(cores)];
+  let [sampledAtMs, stolenTimesMs] = [getTimeMs(), readStolenTimesMs(cores)];
+  return setInterval(() => {
+    const [endMs, timesMs] = [getTimeMs(), readStolenTimesMs(cores)];
     const durationMs = Math.max(...timesMs.map((timeMs, index) => timeMs - stolenTimesMs[index]));
-    if (durationMs >= minDurationMs) intervals.push({ startMs: sampledAtMs - durationMs, endMs });
+    if (durationMs >= minDurationMs) {
+      onStolenTime({ startMs: sampledAtMs - durationMs, endMs, durationMs });
+    }
     [sampledAtMs, stolenTimesMs] = [endMs, timesMs];
   }, SAMPLE_INTERVAL_MS);
+}
+
+/** Returns a list of those intervals, on `performance.now()`, that grows until the test ends. */
+export function recordStolenIntervals(test, minDurationMs) {
+  const intervals = [];
+  const getTimeMs = () => performance.now();
+  const timer = monitorStolenTime(minDurationMs, getTimeMs, (interval) => intervals.push(interval));
   test.after(() => clearInterval(timer));
   return intervals;
 }

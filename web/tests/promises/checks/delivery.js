@@ -73,7 +73,13 @@ export function* checkLateFrames(record) {
         frame.timeMs < startMs,
     );
     const isStalled = overlapsStall(record, frame.timeMs, delivery.timeMs);
-    if (!isInterruptedWrite && !isStalled) yield `${formatDelivery(delivery)} delayMs=${delayMs}`;
+    const stolenMs = record.stolenIntervals
+      .filter((interval) => overlapsInterval(interval, frame.timeMs, delivery.timeMs))
+      .reduce((sum, { durationMs }) => sum + durationMs, 0);
+    if (isInterruptedWrite || isStalled) continue;
+    if (delayMs - stolenMs > DEADLINE_MS + CLIENT_DELAY_MS) {
+      yield `${formatDelivery(delivery)} delayMs=${delayMs} stolenMs=${stolenMs}`;
+    }
   }
 }
 
@@ -162,6 +168,28 @@ export function omitStalledFrames(record, frames) {
   );
 }
 
+/**
+ * Returns each step's count of expected frames as `size`. `unstalledSize` counts those in an
+ * interval without a stall that is long enough to show a freeze.
+ */
+export function measureSteps(record) {
+  const steps = record.steps.map(({ name }) => ({ name, size: 0, unstalledSize: 0 }));
+  const stalls = record.stalls.toSorted((a, b) => a.startMs - b.startMs);
+  const intervals = [];
+  let startMs = -Infinity;
+  for (const stall of [...stalls, { startMs: Infinity }]) {
+    const endMs = stall.startMs - DEADLINE_MS;
+    if (endMs - startMs > RECOVERY_MS) intervals.push({ startMs, endMs });
+    startMs = Math.max(startMs, stall.endMs + RECOVERY_MS);
+  }
+  for (const { timeMs } of listExpectedFrames(record).flatMap(({ frames }) => frames)) {
+    const step = steps[record.steps.findLastIndex((other) => other.startMs <= timeMs)];
+    step.size += 1;
+    if (intervals.some((interval) => overlapsInterval(interval, timeMs))) step.unstalledSize += 1;
+  }
+  return steps;
+}
+
 /** Returns the runs of missed frames. Runs under 500 ms apart are one. */
 export function listFreezes(record) {
   return listExpectedFrames(record).flatMap(({ subscription, frames }) => {
@@ -200,10 +228,21 @@ export function* requireOnTimeShare(record, subject, frames) {
   }
 }
 
-export function* checkLossRecovery(record) {
+export function listLossStepFrames(record) {
   const steps = record.steps.filter(({ conditions }) => conditions.loss);
-  const frames = listExpectedFrames(record)
+  return listExpectedFrames(record)
     .flatMap((period) => period.frames)
     .filter(({ timeMs }) => steps.some((step) => overlapsInterval(step, timeMs)));
-  yield* requireOnTimeShare(record, "steps with datagram loss", frames);
+}
+
+/**
+ * Stalls can leave too few frames for a share, so the stalled frames of one record count as on time.
+ * promises.test.js also requires the share of the unstalled frames of all recordings.
+ */
+export function* checkLossRecovery(record) {
+  const frames = listLossStepFrames(record);
+  const missedCount = omitStalledFrames(record, frames).filter(({ isMissed }) => isMissed).length;
+  if (frames.length === 0 || missedCount > MAX_MISSED_SHARE * frames.length) {
+    yield `steps with datagram loss: missedCount=${missedCount} of ${frames.length} frames`;
+  }
 }

@@ -2,7 +2,6 @@
 import {
   formatDelivery,
   formatSubscription,
-  groupItems,
   listSavedChanges,
   listSubscriptionPeriods,
   overlapsInterval,
@@ -74,17 +73,19 @@ export function* checkChangeResumption(record) {
 /** Yields each video gap that only delta frames follow for `KEYFRAME_REQUEST_DELAY_MS`. */
 export function* listUndecodableGaps({ deliveries, tracks }) {
   const names = tracks.filter(({ kind }) => kind === "video").map(({ name }) => name);
-  const video = deliveries.filter(({ track }) => names.includes(track));
-  for (const group of groupItems(video, formatSubscription).values()) {
-    let gap;
-    for (const delivery of group) {
-      if (delivery.keyframe || delivery.connectedMs !== gap?.connectedMs) gap = undefined;
-      if (delivery.gap && !delivery.keyframe) gap = delivery;
-      if (delivery.timeMs - gap?.timeMs > KEYFRAME_REQUEST_DELAY_MS) {
-        yield gap;
-        gap = undefined;
-      }
+  // A running show reads the first result, and grouping all deliveries would stall its clients.
+  const gaps = new Map();
+  for (const delivery of deliveries) {
+    if (!names.includes(delivery.track)) continue;
+    const subscription = formatSubscription(delivery);
+    let gap = gaps.get(subscription);
+    if (delivery.keyframe || delivery.connectedMs !== gap?.connectedMs) gap = undefined;
+    if (delivery.gap && !delivery.keyframe) gap = delivery;
+    if (delivery.timeMs - gap?.timeMs > KEYFRAME_REQUEST_DELAY_MS) {
+      yield gap;
+      gap = undefined;
     }
+    gaps.set(subscription, gap);
   }
 }
 
