@@ -8,6 +8,7 @@ mod monitor;
 pub mod output;
 mod record;
 mod relay;
+mod secret_destination;
 mod session;
 mod show_file;
 mod status;

@@ -4,13 +4,12 @@ use std::process::ExitCode;
 
 use clap::{Args, Subcommand};
 use trackmesh_protocol::api::RelayList;
-use trackmesh_protocol::invitation::PREFIX;
 use trackmesh_protocol::units::Bitrate;
 
 use super::CrewArguments;
 use super::connection::Connection;
 use super::output::{format_scalar, format_table};
-use super::session::SecretDestination;
+use super::secret_destination::SecretDestination;
 
 #[derive(Subcommand)]
 pub enum RelayCommand {
@@ -51,7 +50,7 @@ async fn create_relay(
     connection: &Connection,
     CreateArguments { name, destination }: CreateArguments,
 ) -> anyhow::Result<ExitCode> {
-    destination.check_output_file("a credential", |it| it.starts_with(PREFIX.as_bytes()))?;
+    destination.check_output_file("empty", |_| false)?;
     let response = connection.client.create_relay(&name).await?;
     destination.emit_secret(connection.output, &response, &response.credential)
 }

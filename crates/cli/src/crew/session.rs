@@ -1,23 +1,19 @@
 //! `trackmesh session`: sessions, invitations and tokens.
 
 use std::cmp::Reverse;
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use clap::{Args, Subcommand, ValueEnum};
-use serde::Serialize;
 use trackmesh_protocol::api::{
     InvitationRequest, SessionList, TokenDescription, TokenList, TokenRole,
 };
-use trackmesh_protocol::invitation::PREFIX as INVITATION_PREFIX;
-use trackmesh_protocol::keys::Secret;
+use trackmesh_protocol::invitation::{Invitation, PREFIX as INVITATION_PREFIX};
 use trackmesh_protocol::units::HumanDuration;
-use trackmesh_support::{check_replaceable_file, write_secret_file};
 
 use super::connection::Connection;
 use super::incidents::{IncidentArguments, print_incidents};
-use super::output::{Output, format_scalar, format_table};
+use super::output::{format_scalar, format_table};
+use super::secret_destination::SecretDestination;
 
 /// The number of hexadecimal digits in a token that a director issues.
 const TOKEN_LENGTH: usize = 64;
@@ -84,44 +80,6 @@ enum RoleArgument {
     Administrator,
 }
 
-#[derive(Args)]
-pub(super) struct SecretDestination {
-    /// Write the secret to this file, with mode 0600, instead of printing it
-    #[arg(long, value_name = "FILE")]
-    output_file: Option<PathBuf>,
-}
-
-impl SecretDestination {
-    /// Call it before the secret is issued, because an invitation revokes the earlier one.
-    pub(super) fn check_output_file(
-        &self,
-        expected_contents: &str,
-        is_expected: impl FnOnce(&[u8]) -> bool,
-    ) -> anyhow::Result<()> {
-        let Some(path) = &self.output_file else { return Ok(()) };
-        check_replaceable_file("output_file", path, expected_contents, |contents| {
-            is_expected(
-                contents.strip_prefix("\u{feff}".as_bytes()).unwrap_or(contents).trim_ascii(),
-            )
-        })
-    }
-
-    pub(super) fn emit_secret(
-        self,
-        output: Output,
-        response: &impl Serialize,
-        secret: &Secret,
-    ) -> anyhow::Result<ExitCode> {
-        let Some(path) = self.output_file else {
-            return output.print_result(response, |_| secret.0.clone());
-        };
-        write_secret_file(&path, &format!("{}\n", secret.0))
-            .context("the secret was issued but not stored; issue another")?;
-        let result = serde_json::json!({ "output_file": path.to_string_lossy() });
-        output.print_result(&result, |_| format!("Wrote {path:?}."))
-    }
-}
-
 pub async fn run_session_command(
     connection: &Connection,
     arguments: SessionArguments,
@@ -147,7 +105,9 @@ pub async fn run_session_command(
         }
         SessionCommand::Invite { host, expires_in, destination } => {
             destination.check_output_file("an invitation", |contents| {
+                let invitation = String::from_utf8_lossy(contents).parse::<Invitation>();
                 contents.starts_with(INVITATION_PREFIX.as_bytes())
+                    && !invitation.is_ok_and(|it| it.is_for_pool_machine())
             })?;
             let expires_in_seconds = expires_in.map(|duration| duration.0.as_secs());
             let request = InvitationRequest { host, expires_in_seconds };
