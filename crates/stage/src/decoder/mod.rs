@@ -18,6 +18,8 @@ pub use self::recovery::Recovery;
 use crate::display::{DisplayFormat, DisplayMessages};
 
 const START_CODE: [u8; 3] = [0, 0, 1];
+const INVALID_SPS_MESSAGE: &str =
+    "the H.264 stream has an invalid SPS, or more pixels than 8192x4352";
 
 /// A picture with what its access unit says about showing it.
 pub struct SourcePicture {
@@ -43,13 +45,14 @@ pub enum ReorderDepth {
 
 pub struct Decoder {
     codec: Codec,
+    /// That of the latest decoded picture.
     sps: Option<SeqParameterSet>,
     sets: ParameterSetCache,
     /// The values of `frame_num` that show that no reference picture was lost.
     next_frame_numbers: Option<[u32; 2]>,
     messages: DisplayMessages,
-    /// The NAL units that `codec` gets with the next picture.
-    input: Vec<u8>,
+    /// Whether `sets` may have changed since `codec` got them.
+    has_unsent_sets: bool,
 }
 
 impl Decoder {
@@ -60,7 +63,7 @@ impl Decoder {
             sets: ParameterSetCache::default(),
             next_frame_numbers: None,
             messages: DisplayMessages::default(),
-            input: Vec::new(),
+            has_unsent_sets: true,
         })
     }
 
@@ -96,43 +99,49 @@ impl Decoder {
     ) -> anyhow::Result<DecoderOutput> {
         self.check_frame_number(access_unit)?;
         self.messages.start_picture(access_unit.is_keyframe());
-        let mut needs_decoding = false;
-        let bytes = access_unit.to_annex_b();
+        self.has_unsent_sets |= access_unit.is_keyframe();
+        let (bytes, mut slices) = (access_unit.to_annex_b(), Vec::new());
         for unit in openh264::nal_units(&bytes).filter_map(strip_start_code) {
             let Some(header) = unit.first().and_then(|it| NalHeader::new(*it).ok()) else {
                 continue;
             };
-            let mut suffix: &[u8] = &[];
             match header.nal_unit_type() {
-                UnitType::SeqParameterSet => self.sps = Some(parse_supported_format(unit)?),
-                UnitType::PicParameterSet => {}
+                UnitType::SeqParameterSet => {
+                    // `sets` ignores an invalid one, and would keep an earlier one with its ID.
+                    parse_sequence_set(unit).context(INVALID_SPS_MESSAGE)?;
+                    self.has_unsent_sets = true;
+                }
+                UnitType::PicParameterSet => self.has_unsent_sets = true,
                 UnitType::SliceLayerWithoutPartitioningIdr
                 | UnitType::SliceLayerWithoutPartitioningNonIdr
                     if is_required || header.nal_ref_idc() > 0 =>
                 {
-                    needs_decoding = true;
+                    slices.extend([&START_CODE, unit]);
                     if matches!(self.codec, Codec::Builtin(_)) && self.sets.is_cabac_slice(unit) {
-                        suffix = &builtin::CABAC_SUFFIX;
+                        slices.push(&builtin::CABAC_SUFFIX);
                     }
                 }
-                UnitType::SEI => {
-                    self.messages.record_unit(unit);
-                    continue;
-                }
-                _ => continue,
-            }
-            for bytes in [&START_CODE, unit, suffix] {
-                self.input.extend(bytes);
+                UnitType::SEI => self.messages.record_unit(unit),
+                _ => {}
             }
         }
         if !access_unit.has_picture() {
             return Ok(DecoderOutput::NoPicture);
         }
-        let sps = self.sps.as_ref().context("the H.264 stream has a picture before its SPS")?;
-        if !needs_decoding {
+        if slices.is_empty() {
             return Ok(DecoderOutput::Omitted);
         }
-        let samples = self.codec.decode_picture(&std::mem::take(&mut self.input), sps);
+        // A stream may also carry unused sets, and `rust_h264` sizes its buffer by the last SPS.
+        let mut input = Vec::new();
+        if std::mem::take(&mut self.has_unsent_sets) {
+            let sets = self.sets.list_active_sets(access_unit);
+            self.sps = sets.first().map(|unit| parse_supported_format(unit)).transpose()?;
+            input.extend(sets.into_iter().flat_map(|unit| [&START_CODE, unit]));
+        }
+        let sps =
+            self.sps.as_ref().context("the H.264 stream has a picture before its SPS or PPS")?;
+        input.extend(slices);
+        let samples = self.codec.decode_picture(&input.concat(), sps);
         let samples = samples.context("the H.264 stream is damaged")?;
         if !is_required {
             return Ok(DecoderOutput::Omitted);
@@ -163,8 +172,7 @@ impl Decoder {
 }
 
 fn parse_supported_format(unit: &[u8]) -> anyhow::Result<SeqParameterSet> {
-    let sps = parse_sequence_set(unit)
-        .context("the H.264 stream has an invalid SPS, or more pixels than 8192x4352")?;
+    let sps = parse_sequence_set(unit).context(INVALID_SPS_MESSAGE)?;
     let chroma = &sps.chroma_info;
     ensure!(
         sps.frame_mbs_flags == FrameMbsFlags::Frames,

@@ -57,6 +57,24 @@ fn each_kind_of_stream_keeps_its_pictures_and_their_order() {
     }
 }
 
+/// OpenH264 with `SPS_LISTING` repeats the sets of earlier sizes.
+#[test]
+fn an_unused_sequence_set_changes_no_picture() {
+    let mut jobs = build_jobs("-bf 2 -refs 4", &[OUTPUT]);
+    let expected = transcode_with_each_decoder(&jobs);
+    let other_job = build_jobs("-s 160x96 -bf 0 -refs 1 -x264-params sps-id=1", &[]).remove(0);
+    let is_set = |unit: &&[u8]| matches!(unit[0], 0x67 | 0x68);
+    let split_units = |payload| openh264::nal_units(payload).filter_map(strip_start_code);
+    let other_sets = Vec::from_iter(split_units(&other_job.payload).filter(is_set));
+    for job in jobs.iter_mut().step_by(10) {
+        let units = openh264::nal_units(&job.payload).filter_map(strip_start_code);
+        let (sets, other_units): (Vec<_>, Vec<_>) = units.partition(is_set);
+        let units = [vec![&[][..]], sets, other_sets.clone(), other_units].concat();
+        job.payload = units.join(&[0, 0, 1][..]);
+    }
+    assert!(transcode_with_each_decoder(&jobs) == expected);
+}
+
 #[test]
 fn a_lost_reference_fails_each_job_until_the_next_idr_picture() {
     let mut jobs = build_jobs("-tune zerolatency", &[OUTPUT]);

@@ -96,29 +96,39 @@ impl ParameterSetCache {
     /// SPS and with every PPS that its group of pictures may use.
     pub fn complete_access_unit(&mut self, access_unit: &mut AccessUnit) {
         self.store_sets(access_unit);
-        let Some(slice) = access_unit.find_first_slice() else {
+        if !access_unit.has_picture() {
             self.has_unsent_sets = true;
             return;
-        };
-        let picture_set = read_leading_value(slice, 2).and_then(|id| self.picture_sets.get(&id));
+        }
         if !(std::mem::take(&mut self.has_unsent_sets)
             || access_unit.is_keyframe()
             || access_unit.is_recovery_point())
         {
             return;
         }
-        let sequence_set_id = picture_set.map(|(id, _)| *id);
-        let sequence_set = sequence_set_id.and_then(|id| self.sequence_sets.get(&id));
-        let picture_sets =
-            self.picture_sets.values().filter(|(id, _)| Some(*id) == sequence_set_id);
-        let sets = sequence_set.into_iter().chain(picture_sets.map(|(_, unit)| unit));
+        let sets = self.list_active_sets(access_unit);
         access_unit.units.retain(|unit| {
             !matches!(
                 get_unit_type(unit),
                 Some(UnitType::SeqParameterSet | UnitType::PicParameterSet)
             )
         });
-        access_unit.units.splice(..0, sets.cloned());
+        access_unit.units.splice(..0, sets.into_iter().map(Vec::from));
+    }
+
+    /// Lists the SPS that the picture of `access_unit` uses, and then every PPS of that SPS.
+    /// The list is empty unless the picture's own SPS and PPS are stored.
+    pub fn list_active_sets(&self, access_unit: &AccessUnit) -> Vec<&[u8]> {
+        let picture_set_id =
+            access_unit.find_first_slice().and_then(|it| read_leading_value(it, 2));
+        let sequence_set_id = picture_set_id.and_then(|id| Some(self.picture_sets.get(&id)?.0));
+        let Some(sequence_set) = sequence_set_id.and_then(|id| self.sequence_sets.get(&id)) else {
+            return Vec::new();
+        };
+        let picture_sets =
+            self.picture_sets.values().filter(|(id, _)| Some(*id) == sequence_set_id);
+        let sets = [sequence_set].into_iter().chain(picture_sets.map(|(_, unit)| unit));
+        sets.map(Vec::as_slice).collect()
     }
 
     /// Returns false also if the PPS of the NAL unit `slice` is not stored.
