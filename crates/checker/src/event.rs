@@ -181,6 +181,12 @@ pub enum Event {
         /// What the same flow delivered in the same conditions without the show.
         reference_bytes: u64,
     },
+    /// Before 0.3.0: a process of `host` has found its own uplink limit, which replaces the declared
+    /// one in P6.
+    UplinkLimitMeasured {
+        host: HostIndex,
+        limit_bps: u64,
+    },
     /// With an `indeterminate` verdict: the hosts that it names as exposed.
     ExposedHostsListed {
         command: u32,
@@ -195,6 +201,10 @@ pub enum Event {
     ActivePublishersObserved {
         session: SessionIndex,
         hosts: Box<[HostIndex]>,
+    },
+    /// At any time: `host` runs without an uplink limit, so that P6 does not apply.
+    UplinkLimitOmitted {
+        host: HostIndex,
     },
 }
 
@@ -222,9 +232,6 @@ pub struct HostDeclaration {
     pub carries_media: bool,
     /// For a host that measures its uplink: what its broadcast leaves.
     pub uplink_limit_bps: u64,
-    /// Whether the host runs without a limit, so that P6 does not apply.
-    #[serde(default)]
-    pub measures_uplink: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

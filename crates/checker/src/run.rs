@@ -16,6 +16,7 @@ use crate::restore::{Restore, collect_restores};
 #[derive(Default)]
 pub struct Run<'a> {
     pub hosts: BTreeMap<HostIndex, &'a HostDeclaration>,
+    pub hosts_without_limit: BTreeSet<HostIndex>,
     pub tracks: BTreeMap<TrackIndex, Track<'a>>,
     /// In order of time.
     pub deliveries: BTreeMap<Subscription, Vec<Delivery<'a>>>,
@@ -166,6 +167,7 @@ impl<'a> Run<'a> {
                 Event::HostDeclared(declaration) => {
                     self.hosts.insert(declaration.host, declaration);
                 }
+                Event::UplinkLimitOmitted { host } => _ = self.hosts_without_limit.insert(*host),
                 Event::TrackDeclared(declaration) => {
                     self.tracks.insert(declaration.track, Track { declaration, captures: vec![] });
                 }
@@ -200,6 +202,8 @@ impl<'a> Run<'a> {
             Event::FaultStarted(fault) => fault.scope.list_hosts().iter().all(has_host),
             Event::HostReported { host, .. }
             | Event::BroadcastDelivered { host, .. }
+            | Event::UplinkLimitMeasured { host, .. }
+            | Event::UplinkLimitOmitted { host }
             | Event::HostRemoved { host, .. }
             | Event::HostRestarted { host }
             | Event::ManifestApplied { host, .. }

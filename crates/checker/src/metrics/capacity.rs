@@ -63,10 +63,11 @@ pub fn measure_demand(analysis: &Analysis, metrics: &mut Metrics) {
 pub fn compute_mean_measured_limit_mbps(run: &Run) -> Option<f64> {
     let limits_mbps = BTreeMap::from_iter(run.events().filter_map(|(_, event)| match *event {
         Event::HostReported { host, uplink_estimate_bps, .. }
-            if run.hosts[&host].measures_uplink =>
+            if run.hosts_without_limit.contains(&host) =>
         {
             Some((host, uplink_estimate_bps as f64 / 1e6))
         }
+        Event::UplinkLimitMeasured { host, limit_bps } => Some((host, limit_bps as f64 / 1e6)),
         _ => None,
     }));
     compute_ratio(limits_mbps.values().sum(), limits_mbps.len() as f64)

@@ -17,13 +17,17 @@ const MAX_BACKLOG_SECONDS: f64 = 0.1;
 pub fn check_uplinks(run: &Run, findings: &mut Findings) {
     // The time at which each host's bucket is empty, in report time.
     let mut drain_times = BTreeMap::new();
+    let mut measured_limits_bps = BTreeMap::new();
     for (time_us, event) in run.events() {
+        if let Event::UplinkLimitMeasured { host, limit_bps } = *event {
+            measured_limits_bps.insert(host, limit_bps);
+        }
         let Event::WireSent { host, interval_us, ip_bytes } = *event else { continue };
         let declaration = run.hosts[&host];
-        if declaration.measures_uplink {
+        if run.hosts_without_limit.contains(&host) {
             continue;
         }
-        let limit_bps = declaration.uplink_limit_bps;
+        let limit_bps = *measured_limits_bps.get(&host).unwrap_or(&declaration.uplink_limit_bps);
         let end_s = run.to_report_time(time_us);
         let start_s = end_s - to_seconds(interval_us.into());
         let drained_s = drain_times.entry(host).or_insert(start_s);

@@ -154,7 +154,7 @@ fn check_measurements(run: &Run, period: Interval, findings: &mut Findings) {
         if time_us < period.start_us {
             *max_bps = uplink_estimate_bps.max(*max_bps);
             *max_count = reachable_peer_count.max(*max_count);
-        } else if (uplink_estimate_bps >= *max_bps || run.hosts[&host].measures_uplink)
+        } else if (uplink_estimate_bps >= *max_bps || run.hosts_without_limit.contains(&host))
             && reachable_peer_count + run.removal_times.len() as u32 >= *max_count
         {
             recovered_hosts.insert(host);

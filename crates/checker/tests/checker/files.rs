@@ -17,6 +17,17 @@ fn binary_and_json_lines_files_give_the_same_report() {
     assert_eq!(Recording::read(&export_path).unwrap(), recording);
 }
 
+/// `lab run --engine sim` and `lab compact` of 0.2.2 wrote it: three hosts that measure their limits,
+/// one track and a blank. The figures are those of that release's report.
+#[test]
+fn a_recording_of_an_earlier_release_gives_the_same_figures() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/run-0.2.2.tmrec");
+    let report = check(&Recording::read(path.as_ref()).unwrap(), &Criteria::default());
+    assert_eq!(report.violations, []);
+    assert_eq!((report.metrics.expected_frames, report.metrics.missed_frames), (240, 0));
+    assert_eq!(report.metrics.mean_measured_limit_mbps, Some(3.9928533333333327));
+}
+
 #[test]
 fn files_from_machines_with_offset_and_drift_merge_onto_one_clock() {
     let run = Fixture::new();

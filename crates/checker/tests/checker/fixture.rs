@@ -62,7 +62,6 @@ impl Fixture {
             relay_node,
             carries_media: true,
             uplink_limit_bps: 8_000_000,
-            measures_uplink: false,
         };
         self.add_event(0, Event::HostDeclared(Box::new(declaration)));
     }

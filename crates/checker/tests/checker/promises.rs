@@ -239,7 +239,6 @@ fn p8_rejects_ciphertext_in_another_session() {
         relay_node: true,
         carries_media: true,
         uplink_limit_bps: 8_000_000,
-        measures_uplink: false,
     };
     run.add_event(0, Event::HostDeclared(Box::new(declaration)));
     run.assert_passes();

@@ -65,11 +65,7 @@ fn only_a_host_with_a_limit_must_keep_to_it() {
         fixture.add_event(time_ms, event);
     }
     fixture.assert_violates(Rule::P6, "uplink_limit_bps=8000000");
-    for record in &mut fixture.recording.records {
-        if let Event::HostDeclared(host) = &mut record.event {
-            host.measures_uplink = host.host == LEAF;
-        }
-    }
+    fixture.add_event(0, Event::UplinkLimitOmitted { host: LEAF });
     fixture.assert_passes();
 }
 

@@ -34,9 +34,10 @@ impl Workload {
                 relay_node: host.role == HostRole::Relay,
                 carries_media: host.carries_media,
                 uplink_limit_bps: host.uplink_limit_bps,
-                measures_uplink: host.measures_uplink,
             }))
         });
+        let unlimited = self.hosts.iter().zip(0..).filter(|(host, _)| host.measures_uplink);
+        let hosts = hosts.chain(unlimited.map(|(_, host)| Event::UplinkLimitOmitted { host }));
         let tracks = self.tracks.iter().zip(0..).map(|(track, index)| {
             Event::TrackDeclared(Box::new(TrackDeclaration {
                 track: index,
