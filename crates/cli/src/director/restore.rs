@@ -12,6 +12,7 @@ const CHECKLIST: &str = "\
 Everything after the restored state is lost. Before you confirm:
 - Revoke the tokens and invitations above that had been revoked since.
 - Repeat each lost blank, mute, mask and crop. A host that restarts no longer has it.
+- Repeat a lost `talk break`. Otherwise the confirmation ends it, and the hosts are on air.
 - Stop each host process that has started since and cannot reach these directors.";
 
 /// Fails if a confirmation is due and `is_confirmed` is false.
