@@ -168,6 +168,29 @@ async fn messages_beyond_the_burst_are_delayed_but_not_lost() {
     assert!(started_at.elapsed() >= Duration::from_secs(1), "500 messages exceed the burst");
 }
 
+/// The replica shares this thread, so a blocking sleep pauses it. A further stall only adds to the
+/// time between two replies.
+#[tokio::test]
+async fn a_ping_that_waits_during_a_pause_gets_a_time_that_includes_the_pause() {
+    const PAUSE_US: u64 = 1_200_000;
+    let directory = tempfile::tempdir().unwrap();
+    let (_driver, address) = start_replica(directory.path()).await;
+    let mut socket = connect_host(address, "valid", create_join(1)).await;
+    let Welcome { timestamp: before, .. } = receive_message(&mut socket).await else {
+        panic!("no Welcome")
+    };
+    let ping = HostMessage::Ping { sent_at: MonotonicTime(0) };
+    socket.send(Message::binary(encode_wire(&ping))).await.unwrap();
+    std::thread::sleep(Duration::from_micros(PAUSE_US));
+    let after = loop {
+        if let Pong { timestamp, .. } = receive_message(&mut socket).await {
+            break timestamp;
+        }
+    };
+    // The session clock follows the oscillator, which a time daemon does not slew.
+    assert!(after.0 >= before.0 + PAUSE_US * 3 / 4, "before={before} after={after}");
+}
+
 #[tokio::test]
 async fn ended_session_disconnects_its_hosts_and_releases_its_state() {
     let directory = tempfile::tempdir().unwrap();

@@ -89,7 +89,8 @@ impl Driver {
                 );
             }
         }
-        HostConnection::open(&self.read_state(), hello, self.get_timestamp())
+        let timestamp = self.wait_for_clock().await.map_err(convert_error)?;
+        HostConnection::open(&self.read_state(), hello, timestamp)
     }
 
     /// Keeps the host connected while it waits. A rejection would only make it repeat its TLS
@@ -236,7 +237,12 @@ async fn serve_host(
                         return Ok(Rejection::Unavailable(reason));
                     }
                 };
-                let (session, timestamp) = (subscription.state.borrow().clone(), driver.get_timestamp());
+                // After a pause of this process, an unverified `Pong` would set the host's clock back.
+                let timestamp = match driver.wait_for_clock().await {
+                    Ok(timestamp) => timestamp,
+                    Err(error) => return Ok(convert_error(error)),
+                };
+                let session = subscription.state.borrow().clone();
                 if let Some(report) = connection.handle_message(session.as_deref(), message, timestamp) {
                     driver.inner.reports.send(report).await?;
                 }
