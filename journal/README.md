@@ -117,6 +117,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [The schedule of CI](ci-schedule.md)
 - [Code and design review](design-review.md)
 - [Review of 0.3.0](release-review.md)
+- [Trying the upgrade and the manual of 0.3.0](release-trial.md)
 - [Limits and defects that the documents had recorded](documented-limits.md)
 - [Failure rates instead of single seeds](failure-rates.md)
 - [Random faults on small sessions](fault-campaign.md)

@@ -18,3 +18,7 @@ by full suppliers. These causes remain:
 Seeds 3400250 and 7000095 are fixed: `publisher-refuses-orphan.md`.
 
 **Tried in vain:** Replacing an answered proxy at the first late update, instead of after 1 s, changed neither seed 2002758 nor 2006007.
+
+**In 0.3.0,** `backlog-after-short-outage`, both `only-supplier-is-full`, `proxy-of-all-peers` and `unprotected-in-director-outage-31001677` pass on their own seeds and on seeds 1 to 30.
+Which change ended them was not traced, so the causes may remain. `slow-director-link-2006007` and `unprotected-in-director-outage-7000459` pass on their own seeds, and fail
+on one of those 30: seed 20 with a freeze of 520 ms, and seed 26 with one of 3.7 s.
