@@ -27,6 +27,8 @@ class Findings {
   coverage = {};
   wrongAnswers = [];
   exceededLimits = [];
+  /** The intervals that are within their limits only because of stalls. */
+  excusedIntervals = [];
   /** By name, the longest measured time in milliseconds. */
   longestTimes = {};
 
@@ -51,6 +53,7 @@ class Findings {
     const durationMs = Math.round(interval.end - interval.start);
     if (isWithinLimit(this.record.stalls, interval, limitMs, repairMs)) {
       this.countCase("limitsExtendedByStalls");
+      this.excusedIntervals.push(interval);
     } else {
       const description = `${detail}: ${durationMs} ms, limit ${limitMs} ms`;
       this.exceededLimits.push(this.#createFinding(check, interval.start, description));

@@ -70,10 +70,11 @@ function requireNoFindings(findings) {
 }
 
 async function checkRecording(record, recording) {
-  const { coverage, longestTimes, wrongAnswers, exceededLimits } = checkRecord(record);
+  const { coverage, longestTimes, wrongAnswers, exceededLimits, excusedIntervals } =
+    checkRecord(record);
   const { seed, stalls } = record;
   const stalledMs = Math.round(sumDurations(stalls));
-  recording.steps = measureSteps(record);
+  recording.steps = measureSteps(record, excusedIntervals);
   recording.printDiagnostic(`seed=${seed} stalls=${stalls.length} stalledMs=${stalledMs}`);
   recording.printDiagnostic(`coverage: ${JSON.stringify(coverage)}`);
   recording.printDiagnostic(`longest times in ms: ${JSON.stringify(longestTimes)}`);
@@ -83,6 +84,7 @@ async function checkRecording(record, recording) {
   const minimums = record.isDefaultRun ? MINIMUM_COVERAGE_OF_DEFAULT_STEPS : MINIMUM_COVERAGE;
   await recording.requireMinimums(
     Object.entries(minimums).map(([name, minimum]) => [name, coverage[name] ?? 0, minimum]),
+    measureSteps(record),
   );
 }
 

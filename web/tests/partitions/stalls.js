@@ -23,11 +23,16 @@ export function isWithinLimit(stalls, interval, limitMs, repairMs) {
   return excessMs <= 0 || (followsStall && excessMs <= repairMs);
 }
 
-/** Returns each step's duration as `size`, and what its stalls leave of it as `unstalledSize`. */
-export function measureSteps({ steps, stalls, end: runEnd }) {
+/**
+ * Returns each step's duration as `size`, and what its stalls leave of it as `unstalledSize`. With
+ * `excusedIntervals`, a step that overlaps none has met its limits as they are, and loses nothing.
+ */
+export function measureSteps({ steps, stalls, end: runEnd }, excusedIntervals) {
   return steps.map(({ name, start }, index) => {
     const end = steps[index + 1]?.start ?? runEnd;
-    const stalledMs = sumDurations(stalls.filter((stall) => start < stall.end && stall.end <= end));
+    const isExcused = excusedIntervals?.some((other) => other.start < end && start < other.end);
+    const ownStalls = stalls.filter((stall) => start < stall.end && stall.end <= end);
+    const stalledMs = isExcused === false ? 0 : sumDurations(ownStalls);
     return { name, size: end - start, unstalledSize: Math.max(end - start - stalledMs, 0) };
   });
 }

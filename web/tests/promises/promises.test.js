@@ -99,29 +99,32 @@ function measureRecord(record, recording) {
 }
 
 /**
- * Requires `check` to reject a mutated record. Most mutations also remove the stalls, which alone
- * can cause violations, so this returns whether the mutation has caused another.
+ * Returns whether replacing `fields` causes a violation. Most mutations also remove the stalls, and
+ * the violations that this alone causes do not count.
  */
-function requireRejection(check, record, fields) {
-  const violations = check({ ...record, ...fields });
-  const first = violations.next();
-  assert(!first.done, "the mutated record has no violation");
-  if (!fields.stalls || record.stalls.length === 0) return true;
-  const stallViolations = new Set(check({ ...record, stalls: [] }));
-  return [first.value, ...violations].some((violation) => !stallViolations.has(violation));
+function isMutationRejected(check, record, fields) {
+  const removesStalls = fields.stalls && record.stalls.length > 0;
+  const stallViolations = new Set(removesStalls ? check({ ...record, stalls: [] }) : []);
+  for (const violation of check({ ...record, ...fields })) {
+    if (!stallViolations.has(violation)) return true;
+  }
+  return false;
 }
 
+const listChecks = (...modules) =>
+  modules.flatMap(Object.values).filter(({ name }) => name?.startsWith("check"));
+
+/** Returns the frames of the steps with datagram loss that no stall excuses. */
 async function checkRecord(record, recording) {
   await recording.runCheck("every node recovers and every request gets a definite response", () =>
     assert(record.errors.length === 0, record.errors.join("\n")),
   );
-  recording.steps = delivery.measureSteps(record);
-  await recording.requireMinimums(measureRecord(record, recording));
+  await recording.requireMinimums(measureRecord(record, recording), delivery.measureSteps(record));
 
   const extendedChecks = record.impairments.length > 0 ? impairments : {};
-  const checks = { ...manifest, ...delivery, ...edits, ...recovery, ...traffic, ...extendedChecks };
-  for (const [name, check] of Object.entries(checks)) {
-    if (!name.startsWith("check")) continue;
+  const timeChecks = listChecks(delivery, recovery, extendedChecks);
+  for (const check of [...listChecks(manifest, edits, traffic), ...timeChecks]) {
+    const { name } = check;
     await recording.runCheck(name, () => {
       const violations = [...check(record)];
       const summary = `${violations.length} violations:\n${violations.slice(0, 12).join("\n")}`;
@@ -129,11 +132,17 @@ async function checkRecord(record, recording) {
     });
     for (const [description, mutateRecord] of Object.entries(MUTATIONS[name])) {
       await recording.runCheck(`${name} rejects ${description}`, () => {
-        const hasOwnViolation = requireRejection(check, record, mutateRecord(record));
-        recording.coverage.set(`a violation that only ${description} causes`, hasOwnViolation);
+        const isRejected = isMutationRejected(check, record, mutateRecord(record));
+        // A stall can leave nothing to mutate. Another recording must then show the rejection.
+        assert(isRejected || record.stalls.length > 0, "the mutated record has no violation");
+        recording.coverage.set(`a rejection of ${description}`, isRejected);
       });
     }
   }
+
+  const reduced = delivery.removeUnneededStalls(record, timeChecks);
+  recording.steps = delivery.measureSteps(reduced);
+  return delivery.omitStalledFrames(reduced, delivery.listLossStepFrames(reduced));
 }
 
 test("the promises hold through faults", async (context) => {
@@ -141,8 +150,7 @@ test("the promises hold through faults", async (context) => {
   const hasPassed = await checkRecordings(context, {
     recordShow,
     async checkRecord(record, recording) {
-      await checkRecord(record, recording);
-      lossStepFrames.push(delivery.omitStalledFrames(record, delivery.listLossStepFrames(record)));
+      lossStepFrames.push(await checkRecord(record, recording));
     },
     outputDirectory: process.env.PROMISES_OUTPUT_DIRECTORY,
     recordFiles: process.env.PROMISES_RECORD_FILE,

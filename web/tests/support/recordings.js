@@ -1,4 +1,4 @@
-// Repeats a recording of a fault test until enough of each step was observed without a stall.
+// Repeats a recording of a fault test until stalls have excused little of its steps.
 // A failed check in any recording fails the test. journal/stalled-machines.md has the reasons.
 import assert from "node:assert/strict";
 import { mkdir, mkdtemp, readFile, rm } from "node:fs/promises";
@@ -20,9 +20,9 @@ export const CLIENT_NODE_OPTIONS = ["--max-semi-space-size=4"];
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
 /**
- * Returns how much of one show the recordings have observed without a stall. Each recording is a
- * list of `{name, size, unstalledSize}`. A step counts at most once, so that it cannot make up for
- * another that stalls in every recording.
+ * Returns the unstalled share of a show that consists of the best recording of each step. A
+ * recording is a list of `{name, size, unstalledSize}`. Shares do not add up, because stalls could
+ * hide the same part of a step each time.
  */
 export function computeUnstalledShare(recordings) {
   const names = new Set(recordings.flat().map(({ name }) => name));
@@ -32,8 +32,8 @@ export function computeUnstalledShare(recordings) {
       const size = sumValues(matches, (step) => step.size);
       return { size, share: sumValues(matches, (step) => step.unstalledSize) / size || 0 };
     });
-    const share = sumValues(shares, (item) => item.share);
-    return { size: sumValues(shares, (item) => item.size), share: Math.min(share, 1) };
+    const share = Math.max(...shares.map((item) => item.share));
+    return { size: sumValues(shares, (item) => item.size), share };
   });
   const unstalledSize = sumValues(totals, ({ size, share }) => size * share);
   return unstalledSize / sumValues(totals, ({ size }) => size) || 0;
@@ -42,7 +42,7 @@ export function computeUnstalledShare(recordings) {
 /** The results of the checks of one record. */
 class Recording {
   hasFailed = false;
-  /** The argument of `computeUnstalledShare`. */
+  /** For `computeUnstalledShare`, without the stalls that no time limit needed as an excuse. */
   steps = [];
   /** By name, whether this recording has a case that at least one recording must have. */
   coverage = new Map();
@@ -73,13 +73,16 @@ class Recording {
     });
   }
 
-  /** Takes `[name, value, minimum]` entries. Only a stalled recording may leave one to the others. */
-  requireMinimums(entries) {
+  /**
+   * Takes `[name, value, minimum]` entries, and the steps with all their stalls. Only a stalled
+   * recording may leave a minimum to the others.
+   */
+  requireMinimums(entries, steps) {
+    const isStalled = computeUnstalledShare([steps]) < MIN_UNSTALLED_SHARE;
     return this.runCheck("the record exercises every promise", () => {
       for (const [name, value, minimum] of entries) {
         this.coverage.set(`${name} >= ${minimum}`, value >= minimum);
-        if (this.unstalledShare < MIN_UNSTALLED_SHARE) continue;
-        assert(value >= minimum, `${name}=${value}, expected at least ${minimum}`);
+        assert(isStalled || value >= minimum, `${name}=${value}, expected at least ${minimum}`);
       }
     });
   }

@@ -27,26 +27,31 @@ async function checkRecords(parentContext, records) {
     outputDirectory,
     recordShow: (directory) =>
       writeFile(path.join(directory, "record.v8"), serialize(records[recordCount++])),
-    async checkRecord({ unstalledSize, isWrong = false, frameCount = 10 }, recording) {
+    async checkRecord(record, recording) {
+      const { unstalledSize, rawSize = unstalledSize, isWrong = false, frameCount = 10 } = record;
       recording.steps = createSteps(unstalledSize);
       await recording.runCheck("answers", () => assert(!isWrong));
-      await recording.requireMinimums([["frameCount", frameCount, 10]]);
+      await recording.requireMinimums([["frameCount", frameCount, 10]], createSteps(rawSize));
     },
   });
   assert.equal(hasPassed, failures.length === 0);
   return { hasPassed, recordCount };
 }
 
-test("the shares of a step add up, but replace no other step", () => {
+test("each step counts with its best recording", () => {
   assert.equal(computeUnstalledShare([createSteps(100, 80)]), 0.9);
-  assert.equal(computeUnstalledShare([createSteps(100, 25), createSteps(50, 75)]), 1);
-  assert.equal(computeUnstalledShare(Array(20).fill(createSteps(100, 0))), 0.5);
+  assert.equal(computeUnstalledShare([createSteps(100, 25), createSteps(50, 75)]), 0.875);
+  assert.equal(computeUnstalledShare(Array(20).fill(createSteps(100, 50))), 0.75);
   assert.equal(computeUnstalledShare([[]]), 0);
 });
 
 for (const [name, hasPassed, records] of [
   ["one recording with few stalls is conclusive", true, [{ unstalledSize: 90 }]],
-  ["stalled recordings add up", true, [40, 40, 40].map((unstalledSize) => ({ unstalledSize }))],
+  [
+    "stalled recordings require another",
+    true,
+    [80, 80, 90].map((unstalledSize) => ({ unstalledSize })),
+  ],
   ["a wrong answer fails in a stalled recording", false, [{ unstalledSize: 0, isWrong: true }]],
   [
     "a wrong answer fails in a later recording",
@@ -57,7 +62,7 @@ for (const [name, hasPassed, records] of [
   [
     "a minimum that stalled recordings miss requires another",
     true,
-    [9, 9, 10].map((frameCount) => ({ unstalledSize: 50, frameCount })),
+    [9, 9, 10].map((frameCount) => ({ unstalledSize: 100, rawSize: 50, frameCount })),
   ],
 ]) {
   test(name, async (context) => {

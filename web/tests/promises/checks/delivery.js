@@ -168,26 +168,43 @@ export function omitStalledFrames(record, frames) {
   );
 }
 
-/**
- * Returns each step's count of expected frames as `size`. `unstalledSize` counts those in an
- * interval without a stall that is long enough to show a freeze.
- */
+/** Returns each step's count of expected frames as `size`, and those that no stall excludes. */
 export function measureSteps(record) {
   const steps = record.steps.map(({ name }) => ({ name, size: 0, unstalledSize: 0 }));
-  const stalls = record.stalls.toSorted((a, b) => a.startMs - b.startMs);
-  const intervals = [];
-  let startMs = -Infinity;
-  for (const stall of [...stalls, { startMs: Infinity }]) {
-    const endMs = stall.startMs - DEADLINE_MS;
-    if (endMs - startMs > RECOVERY_MS) intervals.push({ startMs, endMs });
-    startMs = Math.max(startMs, stall.endMs + RECOVERY_MS);
-  }
-  for (const { timeMs } of listExpectedFrames(record).flatMap(({ frames }) => frames)) {
-    const step = steps[record.steps.findLastIndex((other) => other.startMs <= timeMs)];
-    step.size += 1;
-    if (intervals.some((interval) => overlapsInterval(interval, timeMs))) step.unstalledSize += 1;
-  }
+  const getStep = ({ timeMs }) =>
+    steps[record.steps.findLastIndex(({ startMs }) => startMs <= timeMs)];
+  const frames = listExpectedFrames(record).flatMap((period) => period.frames);
+  for (const frame of frames) getStep(frame).size += 1;
+  for (const frame of omitStalledFrames(record, frames)) getStep(frame).unstalledSize += 1;
   return steps;
+}
+
+/**
+ * Returns `record` without the stalls of each step in which `checks` need no excuse. Such a step
+ * has kept the promises in spite of its stalls, so all its frames are evidence.
+ */
+export function removeUnneededStalls(record, checks) {
+  const lossStepFrames = listLossStepFrames(record);
+  let reduced = record;
+  for (const { startMs, endMs } of record.steps) {
+    const stalls = reduced.stalls.filter(
+      (stall) => !overlapsInterval(stall, startMs - RECOVERY_MS, endMs + DEADLINE_MS),
+    );
+    if (stalls.length === reduced.stalls.length) continue;
+    const candidate = { ...record, stalls };
+    expectedFramesCache.set(candidate, listExpectedFrames(record));
+    const checkedFrames = new Set(omitStalledFrames(reduced, lossStepFrames));
+    const addedFrames = omitStalledFrames(candidate, lossStepFrames).filter(
+      (frame) => !checkedFrames.has(frame),
+    );
+    if (
+      addedFrames.filter(({ isMissed }) => isMissed).length >
+      MAX_MISSED_SHARE * addedFrames.length
+    )
+      continue;
+    if (checks.every((check) => check(candidate).next().done)) reduced = candidate;
+  }
+  return reduced;
 }
 
 /** Returns the runs of missed frames. Runs under 500 ms apart are one. */
