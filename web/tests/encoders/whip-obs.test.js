@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { recordStolenIntervals } from "../support/stolen-time.js";
 import { waitUntil } from "../support/wait.js";
@@ -151,6 +152,11 @@ test("two OBS instances do not alternate, and one gets in after the other crashe
   first.stop();
   hasCrashed = true;
   const restarted = new ObsWhipOutput(session);
+  // The host pauses while the offer waits for the reservation of 1.5 s to expire.
+  await sleep(500);
+  process.kill(session.publisher.pid, "SIGSTOP");
+  await sleep(400);
+  process.kill(session.publisher.pid, "SIGCONT");
   await waitUntil("the restarted instance has a response", () => restarted.statuses.length);
   assert.deepEqual(restarted.statuses, [201]);
   await session.waitForFrames(TRACKS, 30);

@@ -241,10 +241,17 @@ impl IngestSession {
 
     /// Like `check_reservations`, but outlasts the reservation of an encoder that has just crashed.
     pub async fn wait_for_tracks(&self, targets: &[Option<TrackTarget>]) -> Result<(), Problem> {
-        if self.check_reservations(targets).await.is_err() {
-            tokio::time::sleep(RESERVATION_TIMEOUT).await;
+        let mut result = self.check_reservations(targets).await;
+        let mut may_expire = true;
+        while result.is_err() && may_expire {
+            let started_at = self.host.clock.now();
+            tokio::time::sleep(RESERVATION_TIMEOUT + DISCONNECT_DETECTION_TIME).await;
+            result = self.check_reservations(targets).await;
+            // A pause of the host since `started_at` has renewed each reservation.
+            may_expire =
+                self.host.call(move |state, _| state.stalls.has_just_resumed(started_at)).await?;
         }
-        self.check_reservations(targets).await
+        result
     }
 
     /// A target keeps its publisher, or stays replaced. With the same codec it also keeps its status.
