@@ -94,7 +94,7 @@ threshold. It is less strict on one seed, since a miss fails the test only if th
 
 ## Third review
 
-A model that wrote none of these changes compared the old and new tests from `6d3465b` to `6a4b0cad` by reading them. It covered the table above, except for
+A model that wrote none of these changes compared the tests of 0.2.2 and of an early state of 0.3.0 by reading them. It covered the table above, except for
 the parity test and the new simulator test of the broadcast, and the replaced tests of the directors. It did not measure the stored rates again.
 
 ### Failure rates
@@ -135,7 +135,7 @@ No saved change was lost or saved twice, and no pause under 10 s repeated a floo
 
 ## Fourth review
 
-A model that wrote none of these changes compared the tests of `6d3465b` and `e1602012` by reading them.
+A model that wrote none of these changes compared the tests of 0.2.2 and of a later state of 0.3.0 by reading them.
 
 | Change | Rating | Reason |
 |---|---|---|
@@ -165,7 +165,7 @@ but no longer the first encoder's start, which the next test of that file covers
 
 ## Sixth review
 
-A model that wrote none of these changes compared the tests of `63869a9f` and `edafa0a0` by reading them. It ran only `whip-obs`.
+A model that wrote none of these changes compared the tests of two late states of 0.3.0, which are not kept, by reading them. It ran only `whip-obs`.
 No gate of an existing scenario changed.
 
 | Change | Rating | Reason |
@@ -236,3 +236,27 @@ A `manifest apply` repeated with its key from 0.2.2 gets `idempotency_key_reused
 **Encryption**, by reading. Each segment of each rendition has a random key, and the counter never repeats under it. The generator's seed is fresh for each process and
 is advanced when an incarnation ends, so neither a restart nor a restore repeats a key. A join that is repeated before its first snapshot keeps the seed, but has created no key.
 An unsubscribed host can read the frames that were published before its publisher applied the change, and, while it relays, what any relay sees.
+
+## Seventh review
+
+A model that wrote none of these changes read them.
+
+| Change | Rating | What now passes |
+|---|---|---|
+| `compositor/edits` allows a second, black drawing of a frame whose successor is missing | Less strict only towards black | A page that draws a later mask early and also drops the next frame |
+| `console/mask-editor` allows 3.3% of each axis at an edge | Less strict, and kept: a wrong letterbox, crop or aspect ratio errs by over 10% | A rim of up to 21 of 640 pixels that the preview does not show |
+| `a_restarted_host_is_not_shed_…` | New, with a control | Nothing checks that a link that stays cut is shed after the connection's timeout |
+| The recovery rule for a host that measures its uplink | Less strict, and kept for lack of a campaign with a stricter rule | An estimate that stays far too low, unless a subscription stays shed |
+
+## Races found with injected stalls
+
+The tests with real deadlines ran 4 to 6 at once on 6 cores, while a real-time busy loop took half or all of those cores for 100 to 300 ms every 2 s.
+
+| Test | Cause | Replacement |
+|---|---|---|
+| `console/multiview` | It clicked 0.7 to 1.2 s after a new card had moved its button. Within 1 s the console asks first, and the test dismissed the question. It failed on a *fast* machine, in 6 of 8 runs; the first guess was that audio does not start | Every click by locator accepts that one question. The three tests that click at a fixed position still see it |
+| `compositor/edits` | A stall after the verdict of a `clear` made timestamps later, and such frames [keep their mask](../docs/encoders.md). 2 of 10 runs failed | Only the frames that the burnt-in numbers show to have moved past the target may stay masked. Such a `clear` does not count towards the 3 exact ones |
+| `encoders/mpegts` | A pause of the host renewed the reservation of a killed UDP encoder during a fixed wait of 1.5 s | After a logged pause, the test also waits until that source is closed |
+| `encoders/whip-obs` | [A bug of the host](bugs/restarted-obs-refused-after-pause.md) | Stricter: the host now always pauses during the offer |
+
+The repair test of `whip-obs` failed 8 of 13 runs, because the kernel does not count these stalls as stolen time. With the stalls added to the counters that it reads, it passed 20 of 20.

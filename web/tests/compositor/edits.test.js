@@ -5,6 +5,7 @@ import { Show, listColorChanges } from "./show.js";
 
 const MASK = { type: "mask", x: 0.2, y: 0.4, width: 0.2, height: 0.3 };
 const MAX_MASK_COUNT = 20;
+const FRAME_INTERVAL_US = 1e6 / 30;
 const MIN_HOLD_MS = 100;
 /** The frames of 200 ms, after which the page takes a picture to be held. */
 const MIN_HELD_FRAME_COUNT = 6;
@@ -23,12 +24,18 @@ for (const [description, publisher, color] of [
     const frameLog = show.openFrameLog("host-02", track, compositor);
     let firstUncheckedNumber = 0;
 
-    /** Checks all pictures around `edit`. Returns whether both of its adjacent frames were shown. */
-    async function checkBoundary(edit, colorBefore, colorAfter) {
+    /**
+     * Checks all pictures around `edit`. Returns whether both of its adjacent frames were checked.
+     *
+     * A stall after a clear's verdict makes timestamps later. The frames that it moves past the
+     * target may keep the mask: those below `expectedBoundary`, the boundary without that stall.
+     */
+    async function checkBoundary(edit, colorBefore, colorAfter, expectedBoundary = 0) {
       assert.equal(edit.verdict, "accepted");
       const boundary = await frameLog.findFrameNumber(edit.target_timestamp_us);
       const start = firstUncheckedNumber;
-      firstUncheckedNumber = boundary ?? (await frameLog.waitForKeyframeNumber());
+      const endNumber = boundary ?? (await frameLog.waitForKeyframeNumber());
+      firstUncheckedNumber = Math.max(endNumber, expectedBoundary);
       if (boundary === null) return false;
       const pictures = await compositor.waitForPicture(({ barcode }) => barcode >= boundary);
       // A picture that a stall of the encoder leaves on screen is drawn again, with later edits.
@@ -44,7 +51,8 @@ for (const [description, publisher, color] of [
       for (const [index, picture] of pictures.entries()) {
         if (picture.barcode < start) continue;
         const mayHaveLaterEdits = isHeld(picture, pictures[index - 1]) || precedesLoss(picture);
-        if (picture.color === "black" && mayHaveLaterEdits) continue;
+        const isMovedPastTarget = picture.barcode >= boundary && picture.barcode < expectedBoundary;
+        if (picture.color === "black" && (mayHaveLaterEdits || isMovedPastTarget)) continue;
         const expectedColor = picture.barcode < boundary ? colorBefore : colorAfter;
         const neighbors = pictures
           .slice(Math.max(0, index - 3), index + 4)
@@ -52,7 +60,7 @@ for (const [description, publisher, color] of [
         const message = `frame=${picture.barcode} boundary=${boundary} pictures=${neighbors}`;
         assert.equal(picture.color, expectedColor, message);
       }
-      return [boundary - 1, boundary].every(isShown);
+      return boundary >= expectedBoundary && [boundary - 1, boundary].every(isShown);
     }
 
     // A loaded machine may skip a frame next to the target. Any wrong frame fails at once.
@@ -62,7 +70,11 @@ for (const [description, publisher, color] of [
       assert(maskCount < MAX_MASK_COUNT, "the frames next to the targets were not shown");
       const mask = await show.submitEdit(track, MASK, { offset_us: offsetsUs[0] });
       const hasShownStart = await checkBoundary(mask, color, "black");
-      const hasShownEnd = await checkBoundary(await show.clearEdit(mask), "black", color);
+      const keyframe = await frameLog.readLatestKeyframe();
+      const clear = await show.clearEdit(mask);
+      const frameCount = (clear.target_timestamp_us - keyframe.timestampUs) / FRAME_INTERVAL_US;
+      const expectedBoundary = keyframe.number + Math.ceil(frameCount);
+      const hasShownEnd = await checkBoundary(clear, "black", color, expectedBoundary);
       if (hasShownStart && hasShownEnd) offsetsUs.shift();
     }
   });

@@ -38,6 +38,12 @@ export class FrameLog {
     return this.#readFrameNumber(await this.waitForKeyframe(this.#frames.length));
   }
 
+  /** Returns the burnt-in number and the timestamp of the latest keyframe. */
+  async readLatestKeyframe() {
+    const keyframe = this.#frames.findLast((frame) => frame.keyframe);
+    return { number: await this.#readFrameNumber(keyframe), timestampUs: keyframe.timestamp_us };
+  }
+
   /**
    * Returns the burnt-in number of the first frame at or after `timestampUs`, by counting from the
    * keyframe before it. Returns null if the log lacks a frame of that group of pictures.

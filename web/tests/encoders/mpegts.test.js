@@ -42,7 +42,15 @@ test("a new encoder replaces the old one on each transport, and the output conti
   for (const [index, url] of [udpUrl, udpUrl, tcpUrl, tcpUrl, pipePath].entries()) {
     // An encoder without a token follows only one that has stopped.
     if (url !== pipePath) await encoder?.stop("SIGKILL");
-    if (index === 2) await setTimeout(1500);
+    if (index === 2) {
+      await setTimeout(1500);
+      // A pause of the host renews the reservation of the UDP source, until that is closed.
+      if (session.publisher.getLog().includes("the host process was paused")) {
+        await waitUntil("the UDP source is closed", async () =>
+          (await session.listConnections()).every(({ open }) => !open),
+        );
+      }
+    }
     encoder = await session.startFfmpeg(`${ENCODER_OPTIONS} ${url}`);
     await retryAssertion(async () => {
       const connections = await session.listConnections();

@@ -98,7 +98,7 @@ export class EncoderSession {
     process.kill(pid, signal);
     await waitUntil("the publisher has exited", () => !isRunning(pid));
     const host = await this.startProcess(executable, args);
-    this.publisher.pid = host.pid;
+    Object.assign(this.publisher, { pid: host.pid, getLog: host.getLog });
     await waitUntil("the publisher has joined", () => host.getLog().includes("joined the session"));
     return host;
   }
