@@ -1,7 +1,7 @@
 # Review of 0.3.0
 
-An independent review (by a model) read the parts that are new since 0.2.2 (6d3465b) against the sources of their libraries. Only the third defect
-below is its own finding; the others came from other checks. Each test passes now; those marked † were also run, and failed, without their fix.
+An independent review (by a model) read the parts that are new since 0.2.2 (6d3465b) against the sources of their libraries. The third and fourth defect
+below are its own findings; the others came from other checks. Each test passes now; those marked † were also run, and failed, without their fix.
 
 ## Fixed
 
@@ -10,6 +10,7 @@ below is its own finding; the others came from other checks. Each test passes no
 | `--output-file` replaced any secret with the same prefix: another relay's credential, another host's invitation, a valid token, or a host's key, which looks like a token | See [Output files](#output-files) | `a_replaced_secret_is_kept_in_a_backup_file`, `no_secret_is_issued_for_an_output_file_that_is_refused` |
 | After a pause of over 1 s, a replica answered the queued pings before its clock included the pause. Its hosts took that for a jump of their own and set their clocks back, by up to 340 ms under load, so edits began early and audio from a break aired | A host's messages wait for the verified clock, as the crew's requests did. Dropping the ping instead would add up to 1 s to a silence whose limit is 2 s. After a true jump, they wait until a majority refutes it | `a_ping_that_waits_during_a_pause_gets_a_time_that_includes_the_pause` † |
 | The stage took the size from the last SPS, not from the one in use. Ingest removes unused sets, but `/v1/publish` does not. By the code, a smaller one cropped libavcodec's picture, so that a mask covered other pixels. Sets without a picture also accumulated without a limit | The decoder gets only the active sets, from the bounded cache | `an_unused_sequence_set_changes_no_picture` † |
+| A host that exited dropped what its recorder had queued for a slow disk, up to 32 MiB a track | It waits up to 10 s for the files | `the_queued_media_is_written_before_an_exit` |
 | No lab recording of 0.2.2 opened. The format is positional, but a field had been added with `serde(default)`, and a variant removed | The variant is back, and the field is an appended event | `a_recording_of_an_earlier_release_gives_the_same_figures` |
 
 ### Output files
@@ -53,7 +54,6 @@ A path that cannot be written is refused before the secret is issued, because a 
 
 These were found by reading, and have no test.
 
-- A host that exits does not wait for the recorder's queue. That is empty unless the disk is slow.
 - The black filler of an MPEG-TS output and a start at a recovery point take the first SPS of a frame, which on `/v1/publish` may be an unused one.
 - A restore ends a break that began after its backup. `confirm-restore` now says so.
 - A pool machine whose credential is newer than a restored backup exits, as a revoked one does.

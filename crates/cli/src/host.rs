@@ -17,8 +17,8 @@ use trackmesh_host::KnownReplicas;
 use trackmesh_host::api::{AccessPolicy, serve_api, serve_api_during_start};
 use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
 use trackmesh_host::{
-    ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock, StageCommand,
-    close_orphaned_whip_connections, run_recorder,
+    ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock, RecorderTask,
+    StageCommand, close_orphaned_whip_connections,
 };
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::units::{Bitrate, BitrateError, parse_bitrate};
@@ -202,14 +202,16 @@ async fn serve_host(
     }
     let recording_directory =
         arguments.recording_directory.unwrap_or_else(|| key_file.path.with_file_name("recordings"));
-    tokio::spawn(run_recorder(host.handle().clone(), recording_directory));
+    let recorder = RecorderTask::start(host.handle().clone(), recording_directory);
     let api_url = format!("http://{}", listener.local_addr()?);
     tracing::info!(api_url, token_file = %token_file.display(), key_file = %key_file.path.display(), "host started");
     let server = serve_api(listener, host.handle().clone(), policy);
-    tokio::select! {
+    let result = tokio::select! {
         result = server => result.context("the local API failed"),
         result = host.run_until(shutdown) => result.map_err(|error| key_file.handle_rejection(error)),
-    }
+    };
+    recorder.finish_files().await;
+    result
 }
 
 /// On Linux, the path stays valid when an upgrade replaces the file.

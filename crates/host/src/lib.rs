@@ -45,7 +45,7 @@ pub use ingest::{IngestAddress, IngestListener, close_orphaned_whip_connections}
 pub use known_replicas::KnownReplicas;
 pub use pool::{PoolOptions, run_pool_machine};
 pub use publisher::Publisher;
-pub use recorder::run_recorder;
+pub use recorder::RecorderTask;
 pub use stage::StageCommand;
 pub use trace::TraceRecord;
 

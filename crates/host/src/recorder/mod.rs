@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trackmesh_protocol::api::{RecordingState, RecordingStatus};
 use trackmesh_protocol::ids::TrackId;
 use trackmesh_protocol::manifest::{Manifest, Track, TrackKind};
@@ -18,6 +18,33 @@ use crate::handle::{HostError, HostHandle};
 use crate::output::SourceOutput;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
+/// A disk that hangs delays the exit of the process by this much.
+const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct RecorderTask {
+    task: AbortOnDropHandle<Result<(), HostError>>,
+    writer_threads: TaskTracker,
+}
+
+impl RecorderTask {
+    /// Writes each take to a subdirectory of `root_directory`, until the host stops.
+    pub fn start(host: HostHandle, root_directory: PathBuf) -> Self {
+        let writer_threads = TaskTracker::new();
+        let task = tokio::spawn(run_recorder(host, root_directory, writer_threads.clone()));
+        Self { task: AbortOnDropHandle::new(task), writer_threads }
+    }
+
+    /// Stops recording, and waits until the queued media is on disk. Call it before the process exits.
+    pub async fn finish_files(self) {
+        drop(self.task);
+        self.writer_threads.close();
+        if timeout(FINISH_TIMEOUT, self.writer_threads.wait()).await.is_err() {
+            tracing::warn!(
+                "the end of a recording was not written within timeout={FINISH_TIMEOUT:?}"
+            );
+        }
+    }
+}
 
 struct TrackRecording {
     task: AbortOnDropHandle<()>,
@@ -32,16 +59,21 @@ struct Recorder {
     /// Until when the input of each track may still hold talkback.
     talkback_ends: BTreeMap<TrackId, MonotonicTime>,
     status: RecordingStatus,
+    writer_threads: TaskTracker,
 }
 
-/// Writes each take to a subdirectory of `root_directory`. Runs until the host stops.
-pub async fn run_recorder(host: HostHandle, root_directory: PathBuf) -> Result<(), HostError> {
+async fn run_recorder(
+    host: HostHandle,
+    root_directory: PathBuf,
+    writer_threads: TaskTracker,
+) -> Result<(), HostError> {
     let mut recorder = Recorder {
         host,
         root_directory: std::path::absolute(&root_directory).unwrap_or(root_directory),
         recordings: BTreeMap::new(),
         talkback_ends: BTreeMap::new(),
         status: RecordingStatus::default(),
+        writer_threads,
     };
     let manifests = recorder.host.watch_manifests().await?;
     let mut manifests = std::pin::pin!(manifests);
@@ -109,7 +141,8 @@ impl Recorder {
 
     fn start_track(&self, directory: &Path, track: &Track) -> TrackRecording {
         let names = Vec::from_iter(track.name.split('/').map(escape_name));
-        let writer = SegmentWriter::start(WriterOptions::new(directory.into(), names.join("_")));
+        let options = WriterOptions::new(directory.into(), names.join("_"));
+        let writer = SegmentWriter::start(options, &self.writer_threads);
         let state = writer.state.clone();
         let task = tokio::spawn(record_track(self.host.clone(), track.name.clone(), writer));
         TrackRecording { task: AbortOnDropHandle::new(task), state }
@@ -151,7 +184,27 @@ fn escape_name(name: &str) -> String {
 
 #[cfg(test)]
 mod tests {
+    use trackmesh_media::output::{OutputChunk, SegmentStart};
+    use trackmesh_protocol::time::SessionTimestamp;
+
     use super::*;
+
+    #[tokio::test]
+    async fn the_queued_media_is_written_before_an_exit() {
+        let (directory, writer_threads) = (tempfile::tempdir().unwrap(), TaskTracker::new());
+        let mut options = WriterOptions::new(directory.path().into(), "camera".into());
+        options.reserved_bytes = 0;
+        let mut writer = SegmentWriter::start(options, &writer_threads);
+        let segment_start = Some(SegmentStart { offset: 0, timestamp: SessionTimestamp(1) });
+        writer.write_chunk(OutputChunk { packets: vec![1; 188], segment_start });
+        // As in `record_track`, the thread's queue stays open until the task is dropped.
+        let task = AbortOnDropHandle::new(tokio::spawn(async move {
+            let _writer = writer;
+            std::future::pending().await
+        }));
+        RecorderTask { task, writer_threads }.finish_files().await;
+        assert_eq!(std::fs::read(directory.path().join("camera_1.ts")).unwrap(), [1; 188]);
+    }
 
     #[test]
     fn a_name_cannot_leave_the_directory() {

@@ -12,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 use trackmesh_media::output::OutputChunk;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -36,7 +37,7 @@ pub(super) struct WriterOptions {
     file_prefix: String,
     queue_bytes: usize,
     /// Left free, because the broadcast software and the host's own state may share the disk.
-    reserved_bytes: u64,
+    pub reserved_bytes: u64,
 }
 
 impl WriterOptions {
@@ -65,11 +66,16 @@ pub(super) struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn start(options: WriterOptions) -> Self {
+    /// `threads` tracks the thread until it has closed its file.
+    pub fn start(options: WriterOptions, threads: &TaskTracker) -> Self {
         let (writer, receiver) = Self::create(options.queue_bytes);
-        let state = writer.state.clone();
+        let (state, token) = (writer.state.clone(), threads.token());
         let thread = std::thread::Builder::new().name("recorder".into());
-        if let Err(error) = thread.spawn(move || write_segments(&options, receiver, &state)) {
+        let run_thread = move || {
+            write_segments(&options, receiver, &state);
+            drop(token);
+        };
+        if let Err(error) = thread.spawn(run_thread) {
             *writer.state.lock() = WriterState::Failed(format!("cannot start a thread: {error}"));
         }
         writer
