@@ -99,6 +99,12 @@ test("a button that moves under the pointer acts only after a question", async (
   await clickAtPointer();
   assert.match(tab.questions.at(-1), /"Take finale" has just moved/);
   await retryAssertion(async () => assert.equal((await getManifest()).current_scene, "finale"));
+
+  // A pointer that arrives over 1 s after the update was aimed at the new button.
+  await page.mouse.move(0, 0);
+  await waitForVersion(await saveScene("encore"));
+  await page.waitForTimeout(1500);
+  assert.equal(await tab.collectQuestions("Take encore"), "");
 });
 
 test("an update between a press and its release does not lose the click", async () => {
