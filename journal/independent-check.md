@@ -476,3 +476,89 @@ A frame with a reported delay of 382 ms reached the client after 503 ms without 
 
 Each of its checks must also reject a mutated record. A frame is missed after 400 ms and violates P2 after 500 ms. A failed host's own frames,
 and those around a stall of the client, are not expected from 400 ms before until 2 s after.
+
+## The new parts of 0.3.0
+
+This is the work of a model that wrote none of the product. It listed the promises anew from the brief and the manual, and read the product's code only to trace a failure.
+
+**Problem.** The two checks above carry opaque payloads. They see no pixel, no pool machine, no bus and no break.
+A temporary driver, which is not kept, recorded real processes: three replicas, two pool machines and six performers, of which one is private and one has a fast uplink and no program.
+Two cameras sent H.264 at 720p and 15 frames/s, with the picture's index in its top rows. Three voices and a talkback microphone sent a tone, two tracks had opaque payloads,
+and one encoder had 1.5 s of delay and stated no capture time. Throughout, writers resized slots, moved subscriptions between buses, started breaks, and submitted and cleared edits.
+After the run, libavcodec decoded every picture of `/v1/frames`, `/v1/published-frames` and `/v1/output`, and the outputs' audio.
+
+Every 3.5 s came one of 15 faults. A host or pool machine was killed, paused or stopped; a stage or the leader was killed or paused; a host lost the directors or everyone;
+a replica lost its disk or restarted beside a dead one; or all replicas were killed.
+
+| Promise | Check |
+|---|---|
+| A saved change is never lost, reads are linearizable, and no host reverts | Each change has its own version; a read on a random replica follows each; the final subscriptions equal a model's |
+| Frames arrive in order, once and never late, also across a change of rendition | Sequence numbers and timestamps; the decoded index is that of the published picture; a switch starts with a keyframe |
+| An edit applies to exactly its frames, or is refused; a verdict is final | Each frame's edits, except at `exposed_hosts`. In each picture of each rendition, six regions are black exactly while they are masked. No payload or picture under a `blank`, and no tone under a `mute` |
+| No `clear` starts before its request, and nothing captured under an edit airs after it | Targets against request times; the capture time in each payload of the delayed encoder |
+| Talkback and a break are never on a program or an output, also after the break | No payload or tone from the time at which either end applied the change until the request that ends it |
+| Only subscribers read a track; a relay cannot | No delivery after an unsubscription. The memory of each relay and pool machine holds no plain payload, and that of a subscriber does |
+| Other subscriptions resume within 2 s of a failure, also below a pool machine or a relay that does not subscribe | The longest gap of six steady subscriptions around each fault |
+| Changes resume without an operator, and leadership moves to a near majority | The time until a change is saved; the leader at each cut of a region |
+| After a restore, versions rise, credentials are suspended, no edit is `accepted`, media continues, and a running publisher keeps its edits | The same pixel checks, 403 before the confirmation, and 401 after a repeated revocation |
+
+With edit targets moved by 70 ms, and the times of requests moved too, a record failed 13 kinds of these checks, among them all that read masks, blanks, mutes and breaks from pixels and sound.
+
+### Results
+
+These are all complete runs of 100 to 110 s, two at a time on four shared cores. In *double* runs, each fault of a host, stage or pool machine overlaps one of the directors.
+
+| Code | Seed | Variant | Faults | Frames | Pictures | Switches under an edit | Result |
+|---|---:|---|---:|---:|---:|---:|---|
+| Before the fix | 2 | | 17 | 105,506 | 14,133 | 112 | passed |
+| | 3 | B-frames | 18 | 111,785 | 14,161 | 106 | **failed**: the clock, below |
+| | 4 | | 19 | 125,003 | 15,858 | 122 | passed |
+| | 5 | No pool; only hosts fail | 18 | 108,633 | 15,176 | 164 | passed |
+| | 7 | B-frames, 3% loss | 22 | 126,974 | 16,693 | 141 | an error of the check |
+| | 8 | Double | 29 | 118,269 | 16,386 | 121 | an error of the check |
+| | 9 | Double, B-frames, 3% loss | 29 | 124,854 | 16,702 | 106 | an error of the check |
+| After the fix | 3 | | 20 | 117,118 | 16,405 | 146 | passed |
+| | 10 | Double, B-frames, 3% loss | 29 | 120,549 | 15,968 | 101 | passed |
+| | 11 | Hosts fail, and the leader is paused | 20 | 115,784 | 15,278 | 130 | passed |
+
+Together they have 5,526 changes, 5,304 edit commands and 94,953 masked regions. No hidden pixel was shown. In the runs that passed, the longest gap at another host was 246 ms,
+and changes resumed within 1.3 s. A pool machine was a parent in 2,480 of 2,825 sampled plans, and the fast performer in 538.
+
+| Further case | Result |
+|---|---|
+| The only relay between two sides unsubscribes: plainly, without a director link, while paused, before a restart of the publisher or of the leader. Then it is removed | It went on relaying until its removal. Of about 100 later frames in each case, it delivered none and had none in memory |
+| Five replicas in three regions, with 5 cuts of the leader's region | The distant replica led at no cut. Changes stopped for 1.0 to 1.1 s, and no check failed |
+| A restore with running hosts, with a paused publisher, and with a restarted pool machine | Lost masks and mutes stayed in force, and the longest gap was 0.53 s. **A lost break ended** |
+
+### Findings
+
+| Finding | State |
+|---|---|
+| A replica that was paused for 1.0 to 1.2 s answered its hosts' waiting pings before its clock included the pause. They set their clocks back by up to 340 ms, for up to 7 s. Edits with `offset_us` were `accepted` 288 ms early, and 230 ms of a break aired | Fixed: a replica answers only from a verified clock. Before, 7 of 24 such pauses set a clock back by over 20 ms; after, 0 of 30 |
+| A restore ends a break that began after the backup. Its audio aired 0.3 to 0.6 s after the confirmation, although lost mutes stay in force | **Open.** `confirm-restore` now tells the operator to repeat a lost break. By reading, the same holds for a lost move to the monitor bus |
+
+**Errors of the check.** In seed 7 it took audio for talkback that was captured after the listener had been unsubscribed. In seeds 8 and 9 it charged a failed host's own gap to the simultaneous fault of the directors.
+A first run of seed 8 started a pool machine twice, and gave no result. Seed 3 also had one audible packet in a break, on the output of a host that had just resumed. That host had received no frame then,
+so it is probably the decoder's overlap with the audio from before the pause.
+
+### Reproductions of earlier bugs
+
+141 scripts from earlier independent tests reproduce the bugs of 0.2.2 and before. They ran before the fix, with the upgrade steps `--key-file`, `?format=opaque` and `confirm-restore`.
+
+| Result | Scripts |
+|---|---:|
+| Right, including all 15 of bugs that were open in 0.2.2 | 128 |
+| Right after another documented step: named tracks, `end_edits`, or a declared rendition | 7 |
+| Right once it got more attempts to connect to a follower | 1 |
+| A restart of all replicas took 9.8 s on one shared core; right on four | 1 |
+| The trigger no longer exists: a group of one grows, or a frame leads the clock | 4 |
+
+Of 19 scripts for the faults of 0.1.3, 18 are right. In the other, a subscriber without a slot waits 7.9 s for the encoder's keyframe, which is a [known issue](../docs/known-issues.md); with a slot it does not wait.
+28 stored scenarios ran in the simulator. Seven miss a gate, and none breaks a promise.
+
+### Not covered
+
+- That the key changes. The driver sees only that an unmodified host decrypts nothing; the tests `key_changes` and `forgery` look inside.
+- Crops, moving masks, WHIP and MPEG-TS input, the pages, isolated recordings and the multiview, under these faults.
+- More than one session on a pool machine, a rollback of all disks during a break, delay on the hosts' links outside the regional run, and more than six hosts.
+- The reproduction for unread responses, which needs a manifest of several megabytes.
