@@ -47,7 +47,7 @@ A check still runs the build scripts that compile C. At optimization level 0, th
 
 | Test | Dependence |
 |---|---|
-| The promise and partition checks | Inconclusive if stalls take a tenth of the run, so [CI waits for their end](stalled-machines.md). At a load average of 140 on 32 cores, they were the only 2 of 304 jobs that failed |
+| The promise and partition checks | Inconclusive if stalls take a tenth of the run, so [they record again, last and alone](stalled-machines.md). At a load average of 140 on 32 cores, they were the only 2 of 304 jobs that failed |
 | `whip-obs`: resent packets | A pause of 40 ms [loses a packet](bugs/whip-resend-test-fails-under-load.md) |
 | Two tests that compare durations | They have their own core, a margin of 10 or 20 times, and 20 or 5 samples. I found no counter that would cover the same loops |
 

@@ -1,4 +1,9 @@
-import { monitorStolenTime } from "../support/stolen-time.js";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import path from "node:path";
+import { createInterface } from "node:readline";
+
+import { listAllowedCores, monitorStolenTime } from "../support/stolen-time.js";
 
 const STALL_THRESHOLD_MS = 100;
 /** The kernel counts in steps of 10 ms, so a single step can stand for almost no time. */
@@ -24,4 +29,22 @@ export function recordStolenTime({ stalls, stolenIntervals }) {
   return monitorStolenTime(MIN_STOLEN_MS, getTimeMs, (interval) => {
     (interval.durationMs > STALL_THRESHOLD_MS ? stalls : stolenIntervals).push(interval);
   });
+}
+
+/**
+ * Appends to `stalls` each interval in which an idle process on one of the cores did not run. A host
+ * on that core stalls too, also if no hypervisor reports it. Returns a function that stops this.
+ */
+export function recordCoreStalls(stalls) {
+  const command = [process.execPath, path.join(import.meta.dirname, "core-monitor.js")];
+  const monitors = listAllowedCores().map((core) => {
+    const options = { stdio: ["pipe", "pipe", "inherit"] };
+    const child = spawn("taskset", ["--cpu-list", `${core}`, ...command], options);
+    createInterface(child.stdout).on("line", (line) => stalls.push(JSON.parse(line)));
+    return { child, closed: once(child, "close") };
+  });
+  return async () => {
+    for (const { child } of monitors) child.stdin.end();
+    await Promise.all(monitors.map(({ closed }) => closed));
+  };
 }

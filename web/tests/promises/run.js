@@ -9,7 +9,7 @@ import { Worker } from "node:worker_threads";
 
 import { Cluster } from "../support/cluster.js";
 import { DEADLINE_MS } from "./checks/common.js";
-import { getTimeMs, recordStalls, recordStolenTime } from "./clock.js";
+import { getTimeMs, recordCoreStalls, recordStalls, recordStolenTime } from "./clock.js";
 import { CrewClient, MARKER_TRACK } from "./crew-client.js";
 import { EXTENDED_STEPS } from "./extended-faults.js";
 import {
@@ -237,9 +237,10 @@ export async function recordRun({
   const run = new Run(cluster, seed, uplinkLimitBps);
   const recordError = (error) => run.record.errors.push(error.stack);
   const stallTimers = [recordStalls(run.record.stalls), recordStolenTime(run.record)?.unref()];
+  const stopCoreMonitors = recordCoreStalls(run.record.stalls);
   try {
     await run.playShow(roundCount, isExtended).catch(recordError);
-    await run.stopClients();
+    await Promise.all([run.stopClients(), stopCoreMonitors()]);
     await run.crew.readFinalState().catch(recordError);
     for (const timer of stallTimers) clearInterval(timer);
     for (const node of [...run.directors, ...run.hosts]) {

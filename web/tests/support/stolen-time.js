@@ -5,7 +5,7 @@ const TICK_MS = 10;
 const STEAL_FIELD_INDEX = 8;
 
 /** Returns the cores on which this process, and each that it starts, may run. */
-function listAllowedCores() {
+export function listAllowedCores() {
   const list = readFileSync("/proc/self/status", "utf8").match(/^Cpus_allowed_list:\s*(.+)$/m)[1];
   return list.split(",").flatMap((range) => {
     const [first, last = first] = range.split("-").map(Number);
