@@ -28,7 +28,7 @@ pub enum DistributedCommand {
         #[arg(long, value_name = "ADDRESS")]
         listen: SocketAddr,
     },
-    /// Separate machines: exit at the next start time that is announced
+    /// Separate machines: print the next start time that is announced, and exit at that time
     WaitForStart {
         /// Address of `trackmesh lab clock`
         #[arg(long, value_name = "HOST:PORT")]
@@ -182,6 +182,8 @@ pub(super) async fn run_command(command: DistributedCommand) -> anyhow::Result<E
             serve_reference_clock(socket).await?;
         }
         DistributedCommand::WaitForStart { reference } => {
+            let start_at_us = trackmesh_lab::distributed::wait_for_announced_start(&reference);
+            println!("{:.6}", start_at_us.await? as f64 / 1e6);
             trackmesh_lab::distributed::sleep_until_announced_start(&reference).await?
         }
         DistributedCommand::Prepare { player, directors, invitation_directory } => {

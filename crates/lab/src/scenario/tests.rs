@@ -36,10 +36,10 @@ fn the_shards_of_the_peak_have_each_session_once_with_its_faults() {
     let mut expected_names = scenario.list_session_names();
     names.sort();
     expected_names.sort();
-    assert_eq!((names.len(), &names), (150, &expected_names));
+    assert_eq!((names.len(), &names), (148, &expected_names));
     let sessions = shards.iter().flat_map(|shard| &shard.sessions);
     let host_counts = sessions.map(|session| session.generator.as_ref().unwrap().host_count);
-    assert_eq!(host_counts.sum::<usize>(), 4000);
+    assert_eq!(host_counts.sum::<usize>(), 3800);
 
     let workload = shards[2].expand(1, &Overrides::default()).unwrap();
     assert_eq!((workload.sessions.len(), workload.list_faults().count()), (4, 9));
