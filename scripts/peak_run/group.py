@@ -52,6 +52,14 @@ def list_crew_options(arguments: argparse.Namespace) -> list[object]:
     return ["--director", urls, "--token-file", arguments.directory / "token"]
 
 
+def wait_for_announcement(arguments: argparse.Namespace) -> float:
+    """Returns the time of the first frame on the reference clock, as soon as it is announced."""
+    wait = ["lab", "wait-for-start", "--reference", get_reference(arguments.directory)]
+    with start_process(arguments.executable, *wait, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        return float(process.stdout.readline())
+
+
 def load_scenario(directory: Path, name: str = SCENARIO_NAME) -> dict:
     return tomllib.loads((directory / name).read_text())
 

@@ -19,6 +19,7 @@ from group import (
     load_scenario,
     run_command,
     start_process,
+    wait_for_announcement,
     wait_until_group_ready,
 )
 
@@ -126,13 +127,10 @@ def start_large_hosts(
     return processes
 
 
-def play_large_crew(arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+def play_large_crew(arguments: argparse.Namespace) -> None:
     """Starts at the time that shard 0 announces, and records the partitions of the replicas."""
     executable, reference = arguments.executable, get_reference(arguments.directory)
-    wait = [executable, "lab", "wait-for-start", "--reference", reference]
-    announcement = stack.enter_context(start_process(*wait, stdout=subprocess.PIPE)).stdout
-    assert announcement is not None
-    start_at_s, options = float(announcement.readline()), list_player_options(arguments)
+    start_at_s, options = wait_for_announcement(arguments), list_player_options(arguments)
     partitions = list_partitions(load_scenario(arguments.directory))
     for index, (start_s, end_s) in enumerate(partitions, FIRST_PARTITION_INDEX):
         fault = ["--directors", "--start-at", start_at_s + start_s, "--end-at", start_at_s + end_s]
@@ -153,7 +151,7 @@ def run_hosts(arguments: argparse.Namespace) -> None:
         shard = start_process(*argv, *list_crew_options(arguments), stdout=report)
         processes = [*large_processes, stack.enter_context(shard)]
         if index == 0:
-            play_large_crew(arguments, stack)
+            play_large_crew(arguments)
         exit_codes = [process.wait() for process in processes]
     if large_processes:
         run_command(executable, "lab", "compact", arguments.output_directory / "large")

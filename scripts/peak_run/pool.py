@@ -15,6 +15,7 @@ from group import (
     parse_seconds,
     run_command,
     start_process,
+    wait_for_announcement,
     wait_until_group_ready,
 )
 
@@ -34,6 +35,8 @@ def run_pool_machine(arguments: argparse.Namespace) -> None:
         argv = [executable, "relay", "--credential-file", credential_path]
         argv += ["--uplink-limit", "1Gbps", "--listen", f"0.0.0.0:{POOL_PORT}"]
         argv += ["--advertise", f"{arguments.address}:{POOL_PORT}"]
+        # A session whose hosts are still joining gets pool machines, and keeps them for a minute.
+        wait_for_announcement(arguments)
         with start_process(*argv, stderr=log) as relay:
             run_command(executable, "lab", "wait-for-start", "--reference", get_reference(directory))
             started_at_s, warm_up_s = time.monotonic(), parse_seconds(scenario["warm_up"])
