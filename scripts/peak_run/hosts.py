@@ -67,14 +67,14 @@ def cap_uplinks(interface: str, host_count: int, rate_bps: float) -> Iterator[No
     burst_bytes, queue_bytes = (
         round(rate_bps / 8 * duration_s) for duration_s in [BURST_DURATION_S, QUEUE_DURATION_S]
     )
-    commands = [f"qdisc replace dev {interface} root handle 1: htb direct_qlen 10000"]
+    commands = [f"qdisc add dev {interface} root handle 1: htb direct_qlen 10000"]
     for index in range(host_count):
         class_id = f"1:{index + 1:x}"
         rate = f"rate {rate_bps:.0f}bit burst {burst_bytes} cburst {burst_bytes} quantum 1500"
         match = f"u32 match ip sport {FIRST_MEDIA_PORT + index} 0xffff"
         commands += [
-            f"class replace dev {interface} parent 1: classid {class_id} htb {rate}",
-            f"qdisc replace dev {interface} parent {class_id} bfifo limit {queue_bytes}",
+            f"class add dev {interface} parent 1: classid {class_id} htb {rate}",
+            f"qdisc add dev {interface} parent {class_id} bfifo limit {queue_bytes}",
             f"filter add dev {interface} parent 1: protocol ip {match} flowid {class_id}",
         ]
     subprocess.run(["tc", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
