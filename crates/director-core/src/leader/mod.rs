@@ -25,7 +25,6 @@ use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::time::MonotonicTime;
 
 pub use self::plan_job::{PlanJob, PlanOutcome};
-use self::plan_schedule::PlanPriority;
 pub use self::pool::{MachineReport, PoolMachines};
 use self::session_leader::SessionLeader;
 use crate::{
@@ -71,8 +70,8 @@ pub struct Leader {
     shard: SessionShard,
     sessions: BTreeMap<SessionId, SessionLeader>,
     timers: BTreeSet<(MonotonicTime, SessionId)>,
-    /// The sessions that wait for a planner worker.
-    plan_queue: BTreeSet<((PlanPriority, MonotonicTime), SessionId)>,
+    /// The sessions that wait for a planner worker, by deadline.
+    plan_queue: BTreeSet<(MonotonicTime, SessionId)>,
     pool_machines: PoolMachines,
     /// `MonotonicTime::MAX` while no pool machine reports and none is assigned.
     evaluate_pool_at: MonotonicTime,
@@ -240,14 +239,14 @@ impl Leader {
     fn unschedule_session(&mut self, id: SessionId) {
         let Some(leader) = self.sessions.get(&id) else { return };
         self.timers.remove(&(leader.poll_timeout(), id));
-        if let Some(key) = leader.get_plan_queue_key() {
-            self.plan_queue.remove(&(key, id));
+        if let Some(deadline) = leader.get_plan_deadline() {
+            self.plan_queue.remove(&(deadline, id));
         }
     }
 
     fn schedule_session(&mut self, id: SessionId) {
         let Some(leader) = self.sessions.get(&id) else { return };
         self.timers.insert((leader.poll_timeout(), id));
-        self.plan_queue.extend(leader.get_plan_queue_key().map(|key| (key, id)));
+        self.plan_queue.extend(leader.get_plan_deadline().map(|deadline| (deadline, id)));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_planner::list_usable_renditions;
+use trackmesh_planner::{compute_host_loads, list_usable_renditions};
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
@@ -253,8 +253,10 @@ pub(super) fn have_renditions_changed(
             })
 }
 
-/// Compares the capacities and link quality with the values that the planner last saw.
+/// Compares the capacities and link quality of `host` with the values that the planner last saw.
 pub(super) fn find_quality_change(
+    plan: &Plan,
+    host: HostId,
     planned: &HostMeasurement,
     current: &HostMeasurement,
 ) -> Option<PlanCause> {
@@ -263,7 +265,15 @@ pub(super) fn find_quality_change(
         has_recovered || old_bps.abs_diff(new_bps) > old_bps / 100 * CAPACITY_CHANGE_PERCENT
     };
     if std::iter::zip(planned.get_capacities_bps(), current.get_capacities_bps()).any(differs) {
-        return Some(PlanCause::CapacityChanged);
+        let loads = compute_host_loads(plan);
+        let load_bps = loads.get(&host).map_or(0, |load| load.planned_bps + load.reserve_bps);
+        let is_exceeded =
+            current.get_latest_uplink_bps() < load_bps || current.downlink_estimate_bps.is_some();
+        return Some(if is_exceeded {
+            PlanCause::CapacityExceeded
+        } else {
+            PlanCause::CapacityChanged
+        });
     }
     let has_changed = |(peer, new): (&HostId, &LinkMeasurement)| {
         planned.links.get(peer).is_some_and(|old| {

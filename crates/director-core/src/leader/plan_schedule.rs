@@ -12,12 +12,22 @@ const BURST_RUNS: u32 = 60;
 /// A delta that is invalid, or not committed within this time, is planned again.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The order in which sessions get a planner worker.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum PlanPriority {
+#[derive(Clone, Copy, Debug)]
+enum PlanPriority {
     Failure,
     Change,
     Routine,
+}
+
+impl PlanPriority {
+    /// Returns for how long later failures get a planner worker first. No priority starves another.
+    fn get_queue_slack(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Failure => 0,
+            Self::Change => 100,
+            Self::Routine => 2000,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +36,9 @@ pub(super) enum PlanCause {
     /// A host came up and has opened its links.
     HostConnected,
     ManifestChanged,
+    /// A capacity may no longer carry the plan.
+    CapacityExceeded,
+    /// An uplink estimate changed, and still carries its planned load and reserve.
     CapacityChanged,
     /// The encoder of one rendition started, stopped or changed its bitrate, or a crop changed.
     RenditionsChanged,
@@ -39,12 +52,13 @@ pub(super) enum PlanCause {
 impl PlanCause {
     fn get_priority_and_delay(self) -> (PlanPriority, Duration) {
         let (priority, delay_ms) = match self {
-            Self::HostStatusChanged | Self::CapacityChanged => (PlanPriority::Failure, 0),
+            Self::HostStatusChanged | Self::CapacityExceeded => (PlanPriority::Failure, 0),
             Self::ManifestChanged | Self::HostConnected | Self::RenditionsChanged => {
                 (PlanPriority::Change, 0)
             }
             // The reports of other hosts about the same event arrive within the delay.
             Self::CapacityReleased => (PlanPriority::Change, 20),
+            Self::CapacityChanged => (PlanPriority::Routine, 0),
             // The other routes of the same delta become retirable within the delay.
             Self::RouteRetirable => (PlanPriority::Routine, 200),
             // If the cause is a failed host, its neighbors confirm that within the delay.
@@ -70,10 +84,17 @@ enum Phase {
     },
 }
 
+#[derive(Clone, Copy, Debug)]
+struct PlanRequest {
+    due_at: MonotonicTime,
+    /// The session with the earliest one gets the next planner worker.
+    deadline: MonotonicTime,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct PlanSchedule {
-    /// The highest priority and earliest due time of the requests since the last run started.
-    request: Option<(PlanPriority, MonotonicTime)>,
+    /// The earliest times of the requests since the last run started.
+    request: Option<PlanRequest>,
     phase: Phase,
     run_limit: RateLimit<RUNS_PER_SECOND, BURST_RUNS>,
 }
@@ -81,12 +102,14 @@ pub(super) struct PlanSchedule {
 impl PlanSchedule {
     pub fn request_run(&mut self, now: MonotonicTime, cause: PlanCause) {
         let (priority, delay) = cause.get_priority_and_delay();
-        let (old_priority, old_due_at) = self.request.unwrap_or((priority, MonotonicTime::MAX));
-        self.request = Some((priority.min(old_priority), old_due_at.min(now + delay)));
+        let (due_at, deadline) = (now + delay, now + delay + priority.get_queue_slack());
+        let request = self.request.get_or_insert(PlanRequest { due_at, deadline });
+        request.due_at = request.due_at.min(due_at);
+        request.deadline = request.deadline.min(deadline);
     }
 
-    pub fn get_queue_key(&self) -> Option<(PlanPriority, MonotonicTime)> {
-        self.request.filter(|_| self.phase == Phase::Queued)
+    pub fn get_queue_deadline(&self) -> Option<MonotonicTime> {
+        self.request.filter(|_| self.phase == Phase::Queued).map(|request| request.deadline)
     }
 
     pub fn is_in_progress(&self) -> bool {
@@ -95,7 +118,7 @@ impl PlanSchedule {
 
     pub fn poll_timeout(&self) -> MonotonicTime {
         match (self.phase, self.request) {
-            (Phase::Idle, Some((_, due_at))) => due_at.max(self.run_limit.get_available_time()),
+            (Phase::Idle, Some(request)) => request.due_at.max(self.run_limit.get_available_time()),
             (Phase::Blocked { until } | Phase::Committing { until }, _) => until,
             _ => MonotonicTime::MAX,
         }
@@ -103,7 +126,9 @@ impl PlanSchedule {
 
     pub fn handle_timeout(&mut self, now: MonotonicTime) {
         if self.poll_timeout() <= now {
-            self.request.get_or_insert((PlanPriority::Change, now));
+            if self.request.is_none() {
+                self.request_run(now, PlanCause::ManifestChanged);
+            }
             self.phase = Phase::Queued;
         }
     }

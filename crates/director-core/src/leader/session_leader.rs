@@ -18,7 +18,7 @@ use super::plan_input::{
     find_blocking_timeout, find_quality_change, has_additional_link, have_renditions_changed,
     list_connected_hosts, list_retirable_routes,
 };
-use super::plan_schedule::{PlanCause, PlanPriority, PlanSchedule};
+use super::plan_schedule::{PlanCause, PlanSchedule};
 use super::pool::{PoolMachines, SessionPool};
 use super::{LeaderOutput, Measurements, Outputs, PlanJob, PlanOutcome};
 use crate::{
@@ -171,8 +171,8 @@ impl SessionLeader {
         !self.session.pool_relays.is_empty()
     }
 
-    pub fn get_plan_queue_key(&self) -> Option<(PlanPriority, MonotonicTime)> {
-        self.schedule.get_queue_key()
+    pub fn get_plan_deadline(&self) -> Option<MonotonicTime> {
+        self.schedule.get_queue_deadline()
     }
 
     pub fn get_reports(&self, now: MonotonicTime) -> Measurements {
@@ -254,7 +254,9 @@ impl SessionLeader {
                         have_renditions_changed(&self.session, id, planned, &measurement)
                     })
                     .map(|_| PlanCause::RenditionsChanged),
-                planned.and_then(|planned| find_quality_change(planned, &measurement)),
+                planned.and_then(|planned| {
+                    find_quality_change(&self.session.plan, id, planned, &measurement)
+                }),
             ];
             causes.into_iter().flatten().for_each(|cause| self.schedule.request_run(now, cause));
         }

@@ -176,6 +176,30 @@ fn session_with_a_failure_is_planned_before_one_with_an_earlier_change() {
     assert_eq!(session_ids, [SESSION_ID, SessionId(1)]);
 }
 
+/// Returns the order of planning, when host 0 reports `uplink_bps` `delay_ms` after a change of
+/// another session that has got no planner worker.
+fn list_planned_sessions(uplink_bps: u64, delay_ms: u64) -> [SessionId; 2] {
+    let mut cluster = Cluster::new(3);
+    cluster.replica.apply_action(Action::CreateSession { session: "other".into() }).unwrap();
+    cluster.leader.synchronize_state(cluster.now, &cluster.replica.state);
+    cluster.now += Duration::from_millis(delay_ms);
+    let host = cluster.get_host(0);
+    (host.uplink_estimate_bps, host.report_at) = (uplink_bps, MonotonicTime::MIN);
+    cluster.run_hosts();
+    [(); 2].map(|()| cluster.poll_plan_job().unwrap().session.id)
+}
+
+#[test]
+fn only_an_estimate_below_the_planned_load_is_planned_before_a_change() {
+    assert_eq!(list_planned_sessions(10_000, 1), [SESSION_ID, SessionId(1)]);
+    assert_eq!(list_planned_sessions(9_000_000, 1), [SessionId(1), SESSION_ID]);
+}
+
+#[test]
+fn a_change_that_has_waited_is_planned_before_a_later_failure() {
+    assert_eq!(list_planned_sessions(10_000, 101), [SessionId(1), SESSION_ID]);
+}
+
 #[test]
 fn planner_sees_an_outage_that_only_one_end_reports_only_after_one_second() {
     let mut cluster = Cluster::new(4);
