@@ -19,3 +19,8 @@ so they send no loss, estimate or incident, and no plan of theirs is ever tested
 | **The two sessions of 100 spread over the same 148 machines** | No further machine. They use the real network with added delay, kernel caps and real pool machines |
 
 A rehearsal at a tenth of the size and the same density comes first. The steps were tested before that in 11 network namespaces of one machine.
+
+## The second question
+
+The first full run broke P3 and P5 in nearly every session, and the rehearsals had not. Does the fix below end that? One session
+takes 0.7% of a planner worker, so no load that one machine holds fills the workers.
