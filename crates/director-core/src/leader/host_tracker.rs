@@ -1,6 +1,6 @@
 //! What the leader knows about one incarnation of a host.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,8 +15,8 @@ pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The planner does not see a shorter outage of a link. If the cause is a failed host, that is
 /// declared down sooner.
 const MIN_LINK_OUTAGE: Duration = Duration::from_secs(1);
-/// The same for a link whose two ends have lost only each other, which rules out a host failure.
-const MIN_ISOLATED_LINK_OUTAGE: Duration = Duration::from_millis(200);
+/// The same for a cut, which rules out a host failure. See `list_cut_links`.
+const MIN_CUT_DURATION: Duration = Duration::from_millis(200);
 
 /// The hosts that are up or down.
 pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
@@ -99,6 +99,12 @@ impl HostTracker {
         self.link_outages.get(&peer).copied()
     }
 
+    /// Returns whether the latest planner run saw the link to `peer` as reachable.
+    pub fn has_planned_link(&self, peer: HostId) -> bool {
+        let link = self.planned_measurement.as_ref().and_then(|planned| planned.links.get(&peer));
+        link.is_some_and(|link| link.reachable)
+    }
+
     pub fn iter_outage_starts(&self) -> impl Iterator<Item = MonotonicTime> {
         self.link_outages.values().copied()
     }
@@ -148,27 +154,52 @@ pub(super) fn list_up_neighbors<'a>(
     trackers.filter(move |(id, tracker)| tracker.is_up && session.may_link(host, *id))
 }
 
+/// Lists each outage that belongs to a cut, as its reporter and the peer, with the time from which the
+/// planner sees it. See `journal/network-cuts.md`.
+///
+/// A cut starts at two hosts once each reports the loss of the other, and of at most half of its peers.
+/// It includes every outage between such hosts that starts up to `MIN_LINK_OUTAGE` later, so that no
+/// edge moves to a link that only takes longer to time out.
+pub(super) fn list_cut_links(
+    now: MonotonicTime,
+    hosts: &HostTrackers,
+) -> BTreeMap<(HostId, HostId), MonotonicTime> {
+    let mut outages = BTreeMap::new();
+    for (id, host) in hosts.iter().filter(|(_, host)| host.is_up && !host.link_outages.is_empty()) {
+        let links = host.get_fresh_measurement(now).into_iter().flat_map(|report| &report.links);
+        let (reachable, unreachable): (Vec<_>, Vec<_>) = links
+            .filter(|(peer, _)| hosts.get(peer).is_some_and(|peer| peer.is_up))
+            .partition(|(_, link)| link.reachable);
+        if unreachable.len() <= reachable.len() {
+            let peers = unreachable.into_iter().map(|(peer, _)| *peer);
+            outages
+                .extend(peers.filter_map(|peer| Some(((*id, peer), host.get_outage_start(peer)?))));
+        }
+    }
+    let cut_starts = BTreeSet::from_iter(
+        (outages.iter())
+            .filter_map(|(&(id, peer), start)| Some((id, *outages.get(&(peer, id))?.max(start)))),
+    );
+    let cut_links = outages.into_iter().filter_map(|((id, peer), start)| {
+        let find_cut_start = |end| {
+            let range = (end, start - MIN_LINK_OUTAGE)..=(end, MonotonicTime::MAX);
+            cut_starts.range(range).next().map(|(_, cut_start)| *cut_start)
+        };
+        Some(((id, peer), find_cut_start(id)?.max(find_cut_start(peer)?) + MIN_CUT_DURATION))
+    });
+    cut_links.collect()
+}
+
 /// Lists each outage that is still too short for the planner to see, as its reporter and the peer.
 pub(super) fn list_hidden_outages(
     now: MonotonicTime,
     hosts: &HostTrackers,
 ) -> Vec<(HostId, HostId)> {
+    let cut_links = list_cut_links(now, hosts);
     let reporters = hosts.iter().filter(|(_, host)| host.is_up && host.is_reporting(now));
-    // A later outage does not hide one that the planner has seen.
-    let has_lost_only = |id: &HostId, peer: &HostId, since: MonotonicTime| {
-        let outages = hosts.get(id).into_iter().flat_map(|host| &host.link_outages);
-        let concurrent = outages.filter(|(other, start)| {
-            **start < since + MIN_ISOLATED_LINK_OUTAGE
-                && hosts.get(other).is_some_and(|other| other.is_up)
-        });
-        concurrent.map(|(other, _)| other).eq([peer])
-    };
     let outages = reporters.flat_map(|(id, host)| {
-        let hidden = host.link_outages.iter().filter(move |&(peer, &since)| {
-            let is_isolated = has_lost_only(id, peer, since) && has_lost_only(peer, id, since);
-            now - since < if is_isolated { MIN_ISOLATED_LINK_OUTAGE } else { MIN_LINK_OUTAGE }
-        });
-        hidden.map(|(peer, _)| (*id, *peer))
+        let recent = host.link_outages.iter().filter(|(_, start)| now - **start < MIN_LINK_OUTAGE);
+        recent.map(|(peer, _)| (*id, *peer))
     });
-    outages.collect()
+    outages.filter(|link| cut_links.get(link).is_none_or(|visible_at| now < *visible_at)).collect()
 }

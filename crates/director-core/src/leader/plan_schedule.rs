@@ -46,6 +46,8 @@ pub(super) enum PlanCause {
     CapacityReleased,
     RouteRetirable,
     LinkLost,
+    /// A cut has lasted long enough for the planner to see it.
+    LinkCut,
     LinkQualityChanged,
 }
 
@@ -59,6 +61,7 @@ impl PlanCause {
             // The reports of other hosts about the same event arrive within the delay.
             Self::CapacityReleased => (PlanPriority::Change, 20),
             Self::CapacityChanged => (PlanPriority::Routine, 0),
+            Self::LinkCut => (PlanPriority::Failure, 20),
             // The other routes of the same delta become retirable within the delay.
             Self::RouteRetirable => (PlanPriority::Routine, 200),
             // If the cause is a failed host, its neighbors confirm that within the delay.

@@ -10,7 +10,7 @@ use trackmesh_protocol::plan::DegradationState;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::edit_settlement::EditSettlement;
-use super::host_tracker::{HostTracker, HostTrackers, list_hidden_outages};
+use super::host_tracker::{HostTracker, HostTrackers, list_cut_links, list_hidden_outages};
 use super::incident_batch::IncidentBatch;
 use super::liveness::{count_silent_hosts, find_next_vote_time, find_status_changes};
 use super::plan_input::{
@@ -284,6 +284,7 @@ impl SessionLeader {
         let vote_time = find_next_vote_time(now, &self.hosts).max(now + EVALUATION_DELAY);
         self.evaluate_at = self.evaluate_at.min(vote_time);
         self.admit_connected_hosts(now);
+        self.request_run_for_cuts(now);
         let changes = find_status_changes(now, &self.session, &self.hosts).into_iter();
         let get_status = |is_up| if is_up { MemberStatus::Up } else { MemberStatus::Down };
         let changes = changes.map(|(host, is_up)| (host, MemberChange::Status(get_status(is_up))));
@@ -302,6 +303,19 @@ impl SessionLeader {
                 self.schedule.request_run(now, PlanCause::HostConnected);
             } else {
                 self.evaluate_at = self.evaluate_at.min(host.status_since + timeout);
+            }
+        }
+    }
+
+    /// Requests a run once the planner can see a cut of a link that its latest run could use.
+    fn request_run_for_cuts(&mut self, now: MonotonicTime) {
+        for ((id, peer), visible_at) in list_cut_links(now, &self.hosts) {
+            if now < visible_at {
+                self.evaluate_at = self.evaluate_at.min(visible_at);
+            } else if self.hosts[&id].has_planned_link(peer)
+                && self.hosts[&peer].has_planned_link(id)
+            {
+                self.schedule.request_run(now, PlanCause::LinkCut);
             }
         }
     }

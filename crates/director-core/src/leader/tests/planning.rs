@@ -236,6 +236,83 @@ fn outage_between_two_otherwise_connected_hosts_is_visible_from_200_ms_on() {
     assert!(!get_measurement(&cluster, 1).links[&HostId(0)].reachable);
 }
 
+/// Lists the parent and the child of each planned edge.
+fn list_edges(cluster: &Cluster) -> Vec<(u32, u32)> {
+    let routes = cluster.replica.get_session().plan.streams.values().map(|routes| &routes.current);
+    let edges = routes.flat_map(|route| {
+        let nodes = route.get_planned_nodes().iter();
+        nodes.filter_map(|node| Some((route.get_node(node.parent?).host.0, node.host.0)))
+    });
+    edges.collect()
+}
+
+/// Cuts the links between two pairs of hosts, and returns the pairs. One link is an edge of the publisher.
+fn cut_groups(cluster: &mut Cluster) -> [[u32; 2]; 2] {
+    let edges = list_edges(cluster);
+    let child = edges.iter().find(|(parent, _)| *parent == 0).unwrap().1;
+    let others = Vec::from_iter((1..8).filter(|index| *index != child));
+    let groups = [[0, others[0]], [child, others[1]]];
+    for (first, second) in groups[0].iter().flat_map(|first| groups[1].map(|it| (*first, it))) {
+        cluster.cut_link(first, second);
+    }
+    groups
+}
+
+#[test]
+fn edges_leave_a_cut_between_two_groups_within_250_ms() {
+    let mut cluster = Cluster::new(8);
+    let [first_group, second_group] = cut_groups(&mut cluster);
+    let has_crossing_edge = |cluster: &Cluster| {
+        list_edges(cluster).iter().any(|(parent, child)| {
+            [(parent, child), (child, parent)]
+                .iter()
+                .any(|(first, second)| first_group.contains(first) && second_group.contains(second))
+        })
+    };
+    cluster.advance_ms(190);
+    assert!(has_crossing_edge(&cluster));
+    cluster.advance_ms(60);
+    assert!(!has_crossing_edge(&cluster));
+    assert_eq!(
+        (cluster.list_hosts(MemberStatus::Down), cluster.count_served_subscriptions()),
+        (vec![], 7)
+    );
+}
+
+#[test]
+fn a_cut_includes_a_later_outage_only_between_two_of_its_hosts() {
+    for (delay_ms, peer, is_reachable) in [(300, 3, false), (300, 4, true), (1100, 3, true)] {
+        let mut cluster = Cluster::new(8);
+        cluster.cut_link(0, 1);
+        cluster.cut_link(2, 3);
+        cluster.advance_ms(delay_ms);
+        cluster.get_host(0).blocked_peers.push(HostId(peer));
+        cluster.advance_ms(STEP_MS);
+        let measurement = &cluster.leader.get_measurements(cluster.now, SESSION_ID)[&HostId(0)];
+        let link = measurement.links[&HostId(peer)];
+        assert_eq!(link.reachable, is_reachable, "delay_ms={delay_ms} peer={peer}");
+    }
+}
+
+#[test]
+fn brief_cuts_and_outages_of_all_links_start_no_early_run() {
+    let mut cluster = Cluster::new(8);
+    let expected_count = cluster.planner_run_count;
+    for _ in 0..4 {
+        cut_groups(&mut cluster);
+        cluster.advance_ms(190);
+        cluster.hosts.values_mut().for_each(|host| host.blocked_peers.clear());
+        cluster.advance_ms(50);
+    }
+    assert_eq!(cluster.planner_run_count, expected_count);
+
+    cluster.advance_ms(5000);
+    let expected_count = cluster.planner_run_count;
+    cluster.hosts.values_mut().for_each(|host| host.partition = None);
+    cluster.advance_ms(900);
+    assert_eq!(cluster.planner_run_count, expected_count);
+}
+
 /// A failed host's children report it first, and its other peers about 600 ms later.
 #[test]
 fn planner_sees_outages_of_several_links_to_one_host_only_after_one_second() {
