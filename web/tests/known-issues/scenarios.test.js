@@ -1,4 +1,4 @@
-// Simulated sessions that show the README's known issues. All but shared-uplink are expected to fail.
+// Simulated sessions that show the README's known issues. All but FIXED_RUNS are expected to fail.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readdirSync } from "node:fs";
@@ -10,13 +10,18 @@ import { promisify } from "node:util";
 import { TRACKMESH_BINARY } from "../support/cluster.js";
 
 const DIRECTORY = path.join(import.meta.dirname, "scenarios");
-const BUILT_IN_SCENARIOS = ["real-show-wifi", "gallery", "shared-uplink"];
+const BUILT_IN_SCENARIOS = ["real-show-wifi", "gallery"];
+const FIXED_RUNS = new Map([
+  ["shared-uplink", "1"],
+  ["peering-failure", "1"],
+  ["uneven-uplinks", "301"],
+]);
 
 /** A file is named `CAUSE-SEED.toml`. */
 const RUNS = [
   ...BUILT_IN_SCENARIOS.map((name) => [name, "1"]),
   ["real-show-small", "10"],
-  ["peering-failure", "1"],
+  ...FIXED_RUNS,
   ["version-skew", "8101"],
   ...readdirSync(DIRECTORY).map((name) => [
     path.join(DIRECTORY, name),
@@ -33,7 +38,7 @@ describe("known issues in the simulator", { concurrency: availableParallelism() 
         (error) => error,
       );
       const { violations } = JSON.parse(stdout);
-      const todo = scenario === "shared-uplink" ? false : "known issue";
+      const todo = FIXED_RUNS.has(scenario) ? false : "known issue";
       await context.test("keeps its promises and gates", { todo }, () => {
         assert.equal(violations[0], undefined);
       });

@@ -222,8 +222,8 @@ impl Draft<'_> {
         })
     }
 
-    /// Serves `request` without a backup if no link for one exists, or by preempting another
-    /// subscription. Otherwise returns why it is shed.
+    /// Serves `request` without a backup if no link for one exists, by preempting another subscription,
+    /// or without a backup in a session with hubs. Otherwise returns why it is shed.
     fn admit_with_degradation(
         &mut self,
         request: &Request,
@@ -266,6 +266,11 @@ impl Draft<'_> {
         }
         if !prefers_moves && let Some(result) = self.admit_by_lookahead(request) {
             return result;
+        }
+        // A session with hubs has uplink for all its demand, although a slow publisher may lack a reserve.
+        let node = Node::new_detached(host, true, false);
+        if !self.network.hubs.is_empty() && self.insert_leaf(stream, node, Guarantee::Unprotected) {
+            return Ok(());
         }
         let state = &self.streams[stream];
         let has_parent = suppliers.iter().any(|parent| {

@@ -75,6 +75,19 @@ fn nothing_is_shed_after_one_of_two_fast_hosts_fails() {
     }
 }
 
+/// The trees from before their arrival keep relay work on slow publishers, which then lack a reserve.
+#[test]
+fn nothing_is_shed_after_two_fast_hosts_join_late() {
+    for seed in 0..30 {
+        let mut session = create_uneven_session(REFERENCE, 8_000_000, seed);
+        let measurements = FAST_HOSTS.map(|host| session.measurements.remove_entry(&host).unwrap());
+        session.run_planner();
+        session.measurements.extend(measurements);
+        session.settle_plan();
+        assert_eq!(list_shed_entries(&session), [], "seed={seed}");
+    }
+}
+
 #[test]
 fn a_relay_that_subscribes_gets_its_target_rendition() {
     for seed in 0..5 {
