@@ -74,6 +74,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 ## Planner
 
 - [Bridging a failed link](bridges.md)
+- [The plan after a cut between networks](network-cuts.md)
 - [Why planned trees with local repair](design-choice.md)
 - [Measured rates, CPU time and small publishers](measured-plans.md)
 - [Planner: cost function and search](planner-search.md)

@@ -29,6 +29,21 @@ parents to hubs was not enough: backups on slow hosts took the same room, and on
 After one of two hubs fails, the other uplinks cannot hold reserves for the second. The rule that a new subscription needs a backup would then shed
 demand that fits twice over. Those subscriptions are served and reported as `unprotected`.
 
+### A publisher without a reserve
+
+In seed 301, one subscription was shed for 9.5 s with both hubs up. Its 8 Mbps publisher relayed two copies of another track, from the plans made while the hosts joined. The
+search could not move them: that track's publisher was full too, partly of reserves. The other subscriber could have relayed, but nobody could be its backup.
+In a session with hubs, the last step of admission now serves such a subscription as `unprotected`.
+
+| Option; 240 planner histories of 2 hubs and 14 uplinks of 5 to 8 Mbps, half with hubs that join late | Histories that end with shedding | Shed subscriptions |
+|---|---|---|
+| Before | 57 | 1,586 |
+| Without a backup as a last phase, once nothing is staged | 52 | 1,029 |
+| Without a backup during admission (chosen) | 43 | 788 |
+
+Seed 301 now sheds nothing and misses 251 frames instead of 520. Seeds 302 to 309 passed before, and miss exactly as many frames as they did.
+The cause remains: relay work stays on slow hosts once it is there. Of the 43 histories, 35 have uplinks of 6 Mbps, and 6 had shed nothing before. They were not traced.
+
 ## The pool
 
 A relay node of the pool is tried last. It adds capacity only above a demand of 0.75 of the other budgets, or for a subscription that would otherwise

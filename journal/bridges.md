@@ -6,6 +6,7 @@ When two networks lose each other, a subscriber's parent, its backup and every o
 Repair asked only members. In `peering-failure`, audio and video froze for the whole 10 s of the cut, and 26 to 49 subscriptions were shed
 (simulator, seeds 1 and 2). A plan cannot meet the gate of 1 s for audio by itself: the directors ignore link outages under 1 s, and an idle
 link takes 700 ms to time out. The first plan that avoided the cut came 1.7 s after it.
+That conclusion was wrong: [a later change](network-cuts.md) of the directors' wait met the gates without bridges.
 
 ## Options
 
@@ -51,10 +52,10 @@ The remaining misses queue at the first bridge before its refusal arrives. The g
 
 ## Why they were removed
 
-The bridges are in commits ba99fccf and dfb04c74, and no longer in the code. The first was judged only on `peering-failure`. The lab's tests then showed that it harms
+The code of the bridges is not kept. Its first version was judged only on `peering-failure`. The lab's tests then showed that it harms
 every case in which a link is suspected for another reason than a cut:
 
-| Test | Failed runs with ba99fccf | Stored rate |
+| Test | Failed runs of the first version | Stored rate |
 |---|---|---|
 | `a_host_that_keeps_one_of_four_links_resumes_within_2_s` | 267 of 400, with freezes of up to 5.3 s | 0 of 400 |
 | `repair_does_not_overload_stalling_uplinks` | 39 of 50 | 6 of 50 |
@@ -62,11 +63,11 @@ every case in which a link is suspected for another reason than a cut:
 | `stored_schedules_keep_their_failure_rates` | 7 of 184 | 5 of 1,840 |
 
 In the first, the one remaining link is the bridge for three others, and saturates. After a stall, the likely cause is that a bridge opens for a link that is about to return,
-and its copies of recent frames meet the backlog. dfb04c74 was not run on these tests. A next attempt should open a bridge only after the ordinary repair has
+and its copies of recent frames meet the backlog. The second version was not run on these tests. A next attempt should open a bridge only after the ordinary repair has
 failed, and only for a peer that others still hear.
 
 The first test's cause is capacity: with uplinks of 12 instead of 4 Mbps, 11 of 12 seeds missed no frame. The bridge sent 3.93 of its 4 Mbps, and its best-effort video
-expired in the queue. A last attempt added three rules to dfb04c74: a host with a queue of 200 ms refuses claims, a refusal holds for 5 s, and a publisher that has only bridges
+expired in the queue. A last attempt added three rules to the second version: a host with a queue of 200 ms refuses claims, a refusal holds for 5 s, and a publisher that has only bridges
 still advertises to other members. It froze for 2 s or more on 9 of 60 seeds, so it was not merged.
 
 Without directors, a bridge in a three-host session hid a cut in one or both directions without a missed frame (6 seeds each), and replacing a hung bridge froze for 100 to 140 ms.

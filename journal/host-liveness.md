@@ -92,7 +92,7 @@ A link outage was hidden from the planner for 200, 500 or 1,000 ms. One timer do
 | 500 ms | 117 | 0 of 6, including those two; but a failed host's children can report it 600 ms before its other peers |
 | 1,000 ms | 178 | Not run |
 
-Two remain: 200 ms if both ends have lost only each other, and otherwise 1 s.
+Two remain: 200 ms if both ends have lost only each other, and otherwise 1 s. The first was later extended to [cuts between networks](network-cuts.md).
 
 ## The return near capacity
 

@@ -1,0 +1,58 @@
+# The plan after a cut between networks
+
+Simulator figures. [Bridges](bridges.md) tried to hide such a cut at the hosts, and were removed. This entry shortens the plan's path instead.
+
+## Where the time went
+
+In `peering-failure`, 144 links fail at once. Audio froze for 1.3 to 1.7 s (gate: 1 s), and pictures for 1.6 to 2.1 s (gate: 1.5 s). Seed 1:
+
+| Time after the cut | Event |
+|---|---|
+| 91 ms | The first report reaches the leader |
+| 378 ms | Both ends of all 144 links have reported. On seeds 2 to 4 one end has after about 360 ms, but the other needs up to 830 ms |
+| 399 ms | A planner run sees none of it, because the leader hides each outage for 1 s. It requests another run 1 s later |
+| 1,399 ms | That run moves the edges |
+| 1,420 ms | Audio is captured that arrives. A new route has no backfill, so the freeze is the plan's time |
+| 130 to 730 ms later (seeds 1 and 2) | The requested keyframes are decodable |
+
+**Two wrong guesses:** that the 700 ms timeout of idle links was in the way, and that the transition took long. The hosts' probes find nearly every link earlier.
+The leader's wait was 1.02 of the 1.42 s.
+
+## The rule
+
+Outages are hidden because their cause may be a failed host, whose verdict comes sooner. But two hosts that each report the other's loss are both running.
+That starts a *cut* at both. After 200 ms the planner sees every outage between hosts of a cut, and runs at once. This replaces the rule for two hosts that have
+lost only each other, which had started no run.
+
+| Variant, seeds 1 to 5 | Audio freeze, ms | Decodable freeze, ms |
+|---|---|---|
+| Before | 1,260 to 1,660 | 1,600 to 2,133 |
+| Each link alone, 200 ms after both ends report it | 480 to 1,080 | 1,267 to 1,633 |
+| Such links appear with their host's first (seeds 1 to 4) | 400 to 900 | 1,000 to 1,267 |
+| The same after 350 ms, for a more complete view | 500 to 840 | 967 to 1,400 |
+| Also links that one end reports, if either end is in a cut | 340 to 440 | 600 to 1,033 |
+| The same only if both ends are (chosen) | 400 to 500 | 700 to 1,233 |
+
+In the second to fourth rows, the planner still takes failed links for working ones until their second end reports. The fifth would also show the planner a host that fails
+during a cut, before its verdict; that objection is reasoning, not a measurement.
+
+**What failed:** when all links of 12 hosts stopped for 600 ms, as behind a stalled network emulator, the chosen variant reported a mean of 4 subscriptions as shed, with no gain.
+So a host that has lost more than half of its peers is in no cut. The liveness votes decide about it, as before.
+
+## Results
+
+On 20 new seeds of `peering-failure`, 1001 to 1020, audio freezes for 440 to 540 ms and pictures for 700 to 1,200 ms. Nothing is shed. Seed 1015 misses another gate:
+a broadcast keeps 98.9% of its rate instead of 99%. The goals of no missed audio and 300 ms are not met. They need a path that exists before the plan.
+
+| Means of 20 seeds, before and after | Missed frames | Longest freeze, ms | Wire bytes per payload byte |
+|---|---|---|---|
+| 4 and 4 of 12 hosts lose each other for 4 s | 292; 101 | 1,672; 691 | 1.28; 1.30 |
+| 2 and 2 of 6 hosts | 94; 35 | 1,037; 366 | 1.22; 1.22 |
+| 4 and 4 of 12, five times for 400 ms | 110; 48 | 427; 328 | 1.25; **1.32** |
+| 5 and 7 of 12 for 600 ms | 723; 723 | 744; 744 | 1.24; 1.24 |
+| All links for 600 ms | 1,815; 1,815 | 805; 800 | 1.28; 1.28 |
+
+The third row is the cost: a brief cut now moves edges, some of them to relays. A stalled machine does not count its own stall as silence, so it starts no cut. Before the last condition,
+the populations `machine-stalls`, `uplink-stalls` and `jitter` gave the same figures as without the rule on 10 seeds. Of 800 new campaign schedules, the same 2 fail before and after.
+
+With the third variant, a cut took 21 to 26 plans in its first second, as the reports arrived. The session's limit of 20 runs a second, with a burst of 60, bounds that.
