@@ -31,8 +31,8 @@ use crate::time::{MonotonicTime, SessionTimestamp};
 /// The path contains the version of this protocol.
 pub const CONTROL_PATH: &str = "/v6/control";
 pub const CONTROL_VERSION: u32 = 6;
-/// In the response to a control connection, if the replica is ready and has a leader, and some
-/// replica is at another site. The host then looks for the nearest.
+/// In the response to a control connection, if the replica has a leader and has caught up, and
+/// some replica is at another site. The host then looks for the nearest.
 pub const SEVERAL_SITES_HEADER: &str = "trackmesh-several-sites";
 /// Round trips that differ by at most this count as equal, as they do within one site.
 pub const MAX_LOCAL_ROUND_TRIP: std::time::Duration = std::time::Duration::from_millis(10);

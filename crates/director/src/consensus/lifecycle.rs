@@ -40,6 +40,7 @@ impl<S: ReplicatedState> Consensus<S> {
             never = self.maintain_connections() => Ok(never),
             never = self.monitor_host_commit() => Ok(never),
             never = self.monitor_distance() => Ok(never),
+            never = self.monitor_catch_up() => Ok(never),
             result = self.monitor_clock() => result,
             result = self.run_raft() => result,
         }

@@ -1,9 +1,10 @@
 //! Measures the round trips between the voters, and hands leadership to the best placed one.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trackmesh_director_core::{CommandCounter, LeaderPlacement, compute_quorum_round_trip};
 use trackmesh_protocol::control::MAX_LOCAL_ROUND_TRIP;
 use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
@@ -11,6 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
 use super::replica::Consensus;
 use super::types::{ReplicaId, ReplicatedState};
 
+const CATCH_UP_READ_INTERVAL: Duration = Duration::from_millis(100);
 /// The distance to a voter is the least of this many round trips, because load only adds to them.
 const SAMPLE_COUNT: usize = 6;
 /// A handover is omitted if the commands in flight take longer to commit.
@@ -36,6 +38,8 @@ pub(super) struct Placement {
     round_trips: BTreeMap<String, Duration>,
     has_distant_voter: bool,
     has_distant_quorum: bool,
+    /// Set from the loss of the leader until this replica has applied what it missed.
+    is_catching_up: bool,
 }
 
 impl Default for Placement {
@@ -48,6 +52,7 @@ impl Default for Placement {
             round_trips: BTreeMap::new(),
             has_distant_voter: false,
             has_distant_quorum: false,
+            is_catching_up: false,
         }
     }
 }
@@ -85,9 +90,27 @@ impl Placement {
 }
 
 impl<S: ReplicatedState> Consensus<S> {
-    /// Returns whether the voters are at several sites, so that a client gains from choosing one.
-    pub fn has_distant_voter(&self) -> bool {
-        self.inner.placement.lock().has_distant_voter
+    /// Returns whether a host gains from moving here if this replica is its nearest: the voters are
+    /// at several sites, and a join would not wait for a backlog.
+    pub fn invites_near_hosts(&self) -> bool {
+        let placement = self.inner.placement.lock();
+        placement.has_distant_voter
+            && !placement.is_catching_up
+            && self.get_leadership().is_serving()
+    }
+
+    pub(super) async fn monitor_catch_up(&self) -> Infallible {
+        let mut leadership = self.watch_leadership();
+        loop {
+            drop(leadership.wait_for(|leadership| leadership.is_serving()).await);
+            self.inner.placement.lock().is_catching_up = false;
+            drop(leadership.wait_for(|leadership| !leadership.is_serving()).await);
+            self.inner.placement.lock().is_catching_up = true;
+            drop(leadership.wait_for(|leadership| leadership.is_serving()).await);
+            while self.read_linearizable(|_| ()).await.is_err() {
+                sleep(CATCH_UP_READ_INTERVAL).await;
+            }
+        }
     }
 
     /// Returns whether a commit of this replica would need a voter at another site.

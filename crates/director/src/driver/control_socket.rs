@@ -141,9 +141,7 @@ fn limit_buffers(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
 }
 
 async fn upgrade_connection(State(driver): State<Driver>, upgrade: WebSocketUpgrade) -> Response {
-    let consensus = &driver.inner.consensus;
-    let has_several_sites =
-        consensus.has_distant_voter() && consensus.get_leadership().is_serving();
+    let has_several_sites = driver.inner.consensus.invites_near_hosts();
     let mut response = limit_buffers(upgrade).on_upgrade(async move |mut socket| {
         if let Err(error) = serve_socket(&driver, &mut socket).await {
             tracing::debug!("a control connection ended: {error:#}");

@@ -59,6 +59,29 @@ fn leadership_returns_to_the_region_of_the_crew_within_ten_seconds() {
 }
 
 #[test]
+fn a_replica_that_returns_invites_hosts_only_after_it_has_caught_up() {
+    check_sampled_scenario(5, async |cluster| {
+        cluster.stop_clients.cancel();
+        let [crew_region, other_region] = place_in_regions(cluster);
+        write_continuously(cluster, other_region[0], 10).await;
+        let replica = cluster.find_replica(crew_region[0]).unwrap();
+        assert!(replica.invites_near_hosts());
+        cluster.isolate_replicas(&crew_region);
+        assert_write_succeeds(cluster, other_region[0], 3).await;
+        write_continuously(cluster, other_region[0], 5).await;
+        let last_index = write_through(cluster, other_region[0]).await.unwrap();
+        cluster.isolate_replicas(&[]);
+        let wait_until_inviting = async {
+            while !replica.invites_near_hosts() {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        timeout(Duration::from_secs(10), wait_until_inviting).await.unwrap();
+        assert!(replica.read_local(|list| list.0.len()) > last_index);
+    });
+}
+
+#[test]
 fn the_leader_of_a_distant_quorum_sees_a_write_before_it_commits() {
     check_sampled_scenario(3, async |cluster| {
         cluster.stop_clients.cancel();
