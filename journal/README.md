@@ -127,6 +127,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Fuzzing depth](fuzzing.md)
 - [Independent check of the promises](independent-check.md)
 - [Runs on many machines](many-machines.md)
+- [The peak load](peak-load.md)
 - [Network emulator of the process engine](network-emulator.md)
 - [Comparing with iroh-gossip and moq-relay under caps](other-systems.md)
 - [Gating distributions instead of seeds](population-gate.md)
