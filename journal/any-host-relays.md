@@ -42,6 +42,7 @@ In a session with hubs, the last step of admission now serves such a subscriptio
 | Without a backup during admission (chosen) | 43 | 788 |
 
 Seed 301 now sheds nothing and misses 251 frames instead of 520. Seeds 302 to 309 passed before, and miss exactly as many frames as they did.
+All of seeds 301 to 320 meet the gates. Their pictures still freeze for 1.2 to 3.3 s, because the sources have no stage that answers a keyframe request.
 The cause remains: relay work stays on slow hosts once it is there. Of the 43 histories, 35 have uplinks of 6 Mbps, and 6 had shed nothing before. They were not traced.
 
 ## The pool

@@ -43,6 +43,7 @@ So a host that has lost more than half of its peers is in no cut. The liveness v
 
 On 20 new seeds of `peering-failure`, 1001 to 1020, audio freezes for 440 to 540 ms and pictures for 700 to 1,200 ms. Nothing is shed. Seed 1015 misses another gate:
 a broadcast keeps 98.9% of its rate instead of 99%. The goals of no missed audio and 300 ms are not met. They need a path that exists before the plan.
+With relay nodes, seeds 1001 to 1005 meet all gates. On real processes, only the first row below was run, alternately on 3 seeds: audio froze for 1,460 to 1,900 ms before, and for 400 to 480 ms after.
 
 | Means of 20 seeds, before and after | Missed frames | Longest freeze, ms | Wire bytes per payload byte |
 |---|---|---|---|
