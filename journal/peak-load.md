@@ -106,7 +106,8 @@ The last ones were last because their machines stopped:
 
 In runs 1 and 2, three hosts in all applied a change too late (P1), 8 to 9 s after region A returned. The log of one shows the cause: it moved to a nearer replica that had
 a leader again but was still applying its backlog, and its join failed after 5 s. Such a replica now invites hosts only after a linearizable read has completed.
-A consensus simulation tests that; the full run was not repeated with it.
+A consensus simulation tests that; the full run was not repeated with it. My first version also read in groups on one site, where no host moves. The test of a leader
+behind a black hole then failed on 1 of 240 seeds, against 0 of 240; that was not traced, and such groups no longer read.
 
 ## Not done
 

@@ -107,7 +107,8 @@ impl<S: ReplicatedState> Consensus<S> {
             drop(leadership.wait_for(|leadership| !leadership.is_serving()).await);
             self.inner.placement.lock().is_catching_up = true;
             drop(leadership.wait_for(|leadership| leadership.is_serving()).await);
-            while self.read_linearizable(|_| ()).await.is_err() {
+            let has_distant_voter = self.inner.placement.lock().has_distant_voter;
+            while has_distant_voter && self.read_linearizable(|_| ()).await.is_err() {
                 sleep(CATCH_UP_READ_INTERVAL).await;
             }
         }
