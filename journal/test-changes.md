@@ -256,7 +256,8 @@ The tests with real deadlines ran 4 to 6 at once on 6 cores, while a real-time b
 |---|---|---|
 | `console/multiview` | It clicked 0.7 to 1.2 s after a new card had moved its button. Within 1 s the console asks first, and the test dismissed the question. It failed on a *fast* machine, in 6 of 8 runs; the first guess was that audio does not start | Every click by locator accepts that one question. The three tests that click at a fixed position still see it |
 | `compositor/edits` | A stall after the verdict of a `clear` made timestamps later, and such frames [keep their mask](../docs/encoders.md). 2 of 10 runs failed | Only the frames that the burnt-in numbers show to have moved past the target may stay masked. Such a `clear` does not count towards the 3 exact ones |
-| `encoders/mpegts` | A pause of the host renewed the reservation of a killed UDP encoder during a fixed wait of 1.5 s | After a logged pause, the test also waits until that source is closed |
+| `encoders/stage` | The same, in 1 of about 25 runs. Pausing the encoder after a `clear` kept the mask on 1 to 4 frames | The same rule, from each picture's index |
+| `encoders/mpegts` | A pause of the host renewed the reservation of a killed UDP encoder during a fixed wait of 1.5 s | After a logged pause, the test also waits until that source is closed. My first version waited for the idle pipe too, and passed until a run took that branch; a forced pause now checked it |
 | `encoders/whip-obs` | [A bug of the host](bugs/restarted-obs-refused-after-pause.md) | Stricter: the host now always pauses during the offer |
 
 The repair test of `whip-obs` failed 8 of 13 runs, because the kernel does not count these stalls as stolen time. With the stalls added to the counters that it reads, it passed 20 of 20.

@@ -47,7 +47,7 @@ test("a new encoder replaces the old one on each transport, and the output conti
       // A pause of the host renews the reservation of the UDP source, until that is closed.
       if (session.publisher.getLog().includes("the host process was paused")) {
         await waitUntil("the UDP source is closed", async () =>
-          (await session.listConnections()).every(({ open }) => !open),
+          (await session.listConnections()).every((it) => !(it.open && /^udp/.test(it.transport))),
         );
       }
     }

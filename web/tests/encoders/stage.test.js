@@ -20,6 +20,7 @@ const MASK = { type: "mask", x: 0, y: 0.5, width: 1, height: 0.5 };
 const CROP = { type: "crop", x: 0, y: 0, width: 1, height: 0.5 };
 const B_FRAME_OPTIONS = "-bf 3 -b_strategy 0 -sc_threshold 0 -rc-lookahead 0";
 const [COLUMN_COUNT, ROW_COUNT] = [16, 10];
+const FRAME_INTERVAL_US = 40_000;
 const MAX_BLACK_LEVEL = 24;
 
 function startEncoder(session, options) {
@@ -61,8 +62,9 @@ function isFromEncoder({ payload }) {
  * Decodes `frames` as a player does, which waits for a keyframe after a gap, and checks that
  * exactly the edited ones are black. Returns them in presentation order with their pictures.
  * With `mayBeLate`, the stage's pictures that directly follow an edit may keep it, as late input does.
+ * Otherwise only those may that a stall has delayed past one of `clearTargetsUs`.
  */
-function checkFrames(frames, { mayBeLate = false } = {}) {
+function checkFrames(frames, { mayBeLate = false, clearTargetsUs = [] } = {}) {
   let [isDecodable, isTainted] = [false, false];
   const decodable = frames.filter((frame) => {
     isTainted = frame.edits.length > 0 || (isTainted && !(frame.keyframe && isFromEncoder(frame)));
@@ -73,9 +75,19 @@ function checkFrames(frames, { mayBeLate = false } = {}) {
   const pictures = decodePictures(Buffer.concat(decodable.map(({ payload }) => payload)), "h264");
   assert.equal(pictures.length, decodable.length);
   decodable.sort((first, second) => first.timestamp_us - second.timestamp_us);
+  // The least offset from `index` to the timestamp since the current edit has begun.
+  let minOffsetUs = Infinity;
   return decodable.map((frame, position) => {
     const picture = pictures[position];
-    const mayKeepEdit = mayBeLate && !isFromEncoder(frame) && pictures[position - 1]?.isBlack;
+    const sourceTimeUs = picture.index * FRAME_INTERVAL_US;
+    minOffsetUs = picture.isBlack
+      ? Math.min(minOffsetUs, frame.timestamp_us - sourceTimeUs)
+      : Infinity;
+    const isMovedPastTarget = clearTargetsUs.some(
+      (targetUs) => sourceTimeUs + minOffsetUs < targetUs && targetUs <= frame.timestamp_us,
+    );
+    const mayKeepEdit =
+      (mayBeLate || isMovedPastTarget) && !isFromEncoder(frame) && pictures[position - 1]?.isBlack;
     const isExpectedBlack = frame.edits.length > 0 || Boolean(mayKeepEdit && picture.isBlack);
     assert.equal(picture.isBlack, isExpectedBlack, `index=${picture.index}`);
     return { ...frame, ...picture };
@@ -101,8 +113,11 @@ async function waitForMatches(session, count, predicate) {
 
 const isEdited = (frame) => frame.edits.length > 0;
 
+/** Returns the target of the clear. */
 async function clearEdit(session, editId) {
-  await session.submitEdit("camera", { type: "clear", edit_id: editId });
+  const track = `${session.publisher.name}/camera`;
+  const operation = { type: "clear", edit_id: editId };
+  return (await session.cluster.callSessionApi("edits", { track, operation })).target_timestamp_us;
 }
 
 for (const [name, options] of [
@@ -116,13 +131,14 @@ for (const [name, options] of [
     const recordings = await Promise.all(urls.map(startRecording));
     await startEncoder(session, options);
     await waitForMatches(session, 10, isFromEncoder);
+    const clearTargetsUs = [];
     for (const operation of [MASK, CROP, { type: "blank" }]) {
       const editId = await session.submitEdit("camera", operation);
       await waitForMatches(session, 30, isEdited);
-      await clearEdit(session, editId);
+      clearTargetsUs.push(await clearEdit(session, editId));
       await waitForMatches(session, 10, isFromEncoder);
     }
-    const pictures = checkFrames(session.frames.camera);
+    const pictures = checkFrames(session.frames.camera, { clearTargetsUs });
     assertIndexesIncrease(pictures);
     for (const recording of recordings) {
       const recorded = decodePictures(recording.stop(), "mpegts").filter(({ index }) => index > 0);
@@ -228,8 +244,8 @@ test("a subscriber whose source does not fit gets a masked rendition from the st
   await waitForMatches(session, 30, (frame) => isRendition(frame) && isEdited(frame));
   // A stage that lacks CPU time reduces the size further.
   assert([160, 80, 40].includes(probeRecording(recording.stop()).streams[0].width));
-  await clearEdit(session, editId);
+  const clearTargetsUs = [await clearEdit(session, editId)];
   await declareBitrate(1_500_000);
   await waitForMatches(session, 10, isFromEncoder);
-  assertIndexesIncrease(checkFrames(session.frames.camera));
+  assertIndexesIncrease(checkFrames(session.frames.camera, { clearTargetsUs }));
 });
