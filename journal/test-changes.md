@@ -261,3 +261,6 @@ The tests with real deadlines ran 4 to 6 at once on 6 cores, while a real-time b
 | `encoders/whip-obs` | [A bug of the host](bugs/restarted-obs-refused-after-pause.md) | Stricter: the host now always pauses during the offer |
 
 The repair test of `whip-obs` failed 8 of 13 runs, because the kernel does not count these stalls as stolen time. With the stalls added to the counters that it reads, it passed 20 of 20.
+
+`console/delivery` failed 3 of 33 runs with stalls and none without, and is unchanged. Its proxy drops every tenth datagram to one host and, when it stalls, is also a queue
+that all links share. The host then estimated its idle downlink at 0.5 Mbps, and its video stayed off air for 50 to 60 s after the loss had ended. Why the estimate rose so slowly was not traced.
