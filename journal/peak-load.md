@@ -106,8 +106,12 @@ The last ones were last because their machines stopped:
 
 In runs 1 and 2, three hosts in all applied a change too late (P1), 8 to 9 s after region A returned. The log of one shows the cause: it moved to a nearer replica that had
 a leader again but was still applying its backlog, and its join failed after 5 s. Such a replica now invites hosts only after a linearizable read has completed.
-A consensus simulation tests that; the full run was not repeated with it. My first version also read in groups on one site, where no host moves. The test of a leader
-behind a black hole then failed on 1 of 240 seeds, against 0 of 240; that was not traced, and such groups no longer read.
+A consensus simulation tests that; the full run was not repeated with it.
+
+My first version also watched the leadership in groups on one site, where no host moves. `a_leader_whose_full_size_packets_are_dropped_is_replaced` then failed on
+seed 5, and on no other of 240. I blamed the read, wrongly: it failed without it too. The additional watcher had only changed the seeded order of wake-ups, and so exposed a
+rare older weakness. The leader's heartbeats reached its two followers in turns, so that each time the one with the longer log campaigned, the other still honored the lease,
+and nothing was saved within the test's 5 s. Groups on one site no longer watch, which restores the earlier order. **That weakness is not fixed.**
 
 ## Not done
 

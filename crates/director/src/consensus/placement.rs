@@ -12,7 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, to_microseconds};
 use super::replica::Consensus;
 use super::types::{ReplicaId, ReplicatedState};
 
-const CATCH_UP_READ_INTERVAL: Duration = Duration::from_millis(100);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The distance to a voter is the least of this many round trips, because load only adds to them.
 const SAMPLE_COUNT: usize = 6;
 /// A handover is omitted if the commands in flight take longer to commit.
@@ -100,6 +100,10 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     pub(super) async fn monitor_catch_up(&self) -> Infallible {
+        // On one site no host moves.
+        while !self.inner.placement.lock().has_distant_voter {
+            sleep(CATCH_UP_POLL_INTERVAL).await;
+        }
         let mut leadership = self.watch_leadership();
         loop {
             drop(leadership.wait_for(|leadership| leadership.is_serving()).await);
@@ -107,9 +111,8 @@ impl<S: ReplicatedState> Consensus<S> {
             drop(leadership.wait_for(|leadership| !leadership.is_serving()).await);
             self.inner.placement.lock().is_catching_up = true;
             drop(leadership.wait_for(|leadership| leadership.is_serving()).await);
-            let has_distant_voter = self.inner.placement.lock().has_distant_voter;
-            while has_distant_voter && self.read_linearizable(|_| ()).await.is_err() {
-                sleep(CATCH_UP_READ_INTERVAL).await;
+            while self.read_linearizable(|_| ()).await.is_err() {
+                sleep(CATCH_UP_POLL_INTERVAL).await;
             }
         }
     }
