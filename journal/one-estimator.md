@@ -43,7 +43,7 @@ They also correct a measured capacity for TCP that has slowed down or is catchin
 
 ## First results
 
-This version was reverted, because it failed a dozen tests. Old and new, both on 14ba1d22, with no host option. Means of 2 simulator seeds, and of 5 for `real-show-small`, so small differences
+This version was reverted, because it failed a dozen tests. Old and new on one intermediate revision, which is not kept, with no host option. Means of 2 simulator seeds, and of 5 for `real-show-small`, so small differences
 are noise. *Broadcast* is its share in the worst 2 s.
 
 | Scenario | Missed frames | Decodable freeze, ms | Full quality | Broadcast | Wire bytes per payload byte |
@@ -170,7 +170,7 @@ Both tests had passed on their few seeds before the encryption reshuffled them. 
 | **The same at any time** | **0.954** | 1,996 |
 
 My guess from a trace was that the symptom probes displaced the broadcast. The cause was the usual rate, which rises over 5 s during an overload, so that the estimate kept
-the capacity that it had taken from the broadcast. The rule applies only under a limit. Without one it is unmeasured, and may help `real-show-small`.
+the capacity that it had taken from the broadcast. The rule at first applied only under a limit; the next section measures it without one.
 
 **All uplinks stall** (`repair_does_not_overload_stalling_uplinks`, 22 of 50 seeds failed against 6 stored). The backlog of a stall lowered the estimate, and the drain then sent 40% of it.
 The variants ran on the test's own first seeds, and differences under about 200 frames are noise:
@@ -190,3 +190,61 @@ Without the first two conditions, the transport's tests missed a bottleneck of 1
 
 So the estimator explains only a part of the distance to 0.2.2. No fresh seeds were run. The price is that an uplink which stalls and is also overloaded is found up to 1.5 s later.
 The scenarios' gates above were measured before both changes.
+
+## Probes beside a broadcast
+
+`real-show-small` froze pictures for over 1.5 s on a tenth of its seeds. Traces of each host's estimate and router queue, every 50 ms, showed that the estimator caused the longest freezes:
+
+- The end of a drain, or a stall, raised the allowance for noise. That undid a correct decrease as jitter, and a probe at 2.4 times the old estimate followed: 32 Mbps into
+  6 free ones, and 700 ms of queue. Without a broadcast, one prototype run repeated this cycle for 12 s.
+- A probe that passed only because noise hid its queue cubed the gain. The next one queued 100 to 200 ms, and its drain delayed video by 200 ms more.
+- At a delay of 250 ms, a retransmission misses the deadline. Each lost packet on Wi-Fi then freezes a picture for 450 ms, and such freezes merge.
+
+The rules below apply while the interface counters show at least 1 Mbps of other traffic and no limit is set, except the last two. Each was a switch in one binary.
+The figures are means of `real-show-small` on 60 to 90 seeds. Differences under about 100 ms are noise, and a few seeds dominate the missed frames.
+
+| Rule | Measured | Missed frames | Decodable freeze, ms |
+|---|---|---|---|
+| A probe adds at most 15% of the uplink, plus the share for noise | Alone, at 25% | 26, then 25 | 807, then 684 |
+| The encoders' bitrate follows the router's queue as well as the send queue | Removed from a set of the others | 21 without, 19 with | 796 without, 679 with |
+| No probe for 1.5 s after a stall | With two rules that were then dropped | 19, then 16 | 679, then 641 |
+| A failed probe is not drained. A second probe follows at once only if 21% are free | Not alone | | |
+| An undone decrease is followed by 1 s without a probe, and the least gain | Not alone | | |
+| After a stall, the capacity counts as at least 80% of the load | Not alone. Without it, two stalls lowered 5.7 Mbps to 0.8 | | |
+| Always: the usual rate of other traffic follows a rise at once | Alone, no gain. It removes a special case, and an estimate that stayed too high for 4 s | 26, then 33 | 807, then 832 |
+| Always: jitter undoes a decrease only if its allowance reaches 40% of the queue | Added to a set of the others: no change on 90 seeds. It is meant for the cycle of 12 s, on which it was not run | | |
+
+| Variant, not adopted | Result |
+|---|---|
+| Pace at 20% while the polled peers acknowledge nothing | No gain: broadcast 0.932 against 0.938. The evidence arrives after most of the stall |
+| Pace at 30% whenever they show 70 ms of queue; at 10% from 55 ms, with rarer probes | Broadcast 0.941 and full quality 0.933; full quality 0.753 |
+| A queue must last 6 times the allowance instead of 16 | 972 ms instead of 807, and full quality 0.926 |
+| The least gain after a passed ceiling | 856 ms |
+| The drain withholds 30% | 771 ms, broadcast 0.931 |
+| Smaller probes at 4 times the interval | Broadcast 0.947, but full quality 0.894 |
+| Never a second probe at once | An estimate stayed far too low, and one picture froze for 4 s |
+| The usual rate follows the last 400 ms | TCP's catch-up counted, and one picture froze for 10 s |
+
+Before and after, on seeds from 501 that no tuning used:
+
+| Scenario | Passed | Details |
+|---|---|---|
+| `real-show-small` | 13 of 100, **22** | Freezes over 1.5 s on 7 seeds, then **2**; the worst 4.9 s, then **1.7**. Missed frames 52, then **16**. Steady broadcast missed on 84, then 76; full quality on 8, then 10 |
+| `real-show` | 4 of 4 after | Seeds 7104 and 7110 missed the steady broadcast with 0.988, and now pass. All six keep 0.992 or more |
+| `bufferbloat` | 0 of 6, **3** | Steady broadcast 0.983 to 0.988, then 0.986 to 0.992 and once **0.957** |
+| `shared-uplink` | 1 of 3, 2 | Missed frames 2,237, then **4,603** |
+| `real-show-wifi` | 0 of 6, 0 | Missed frames 436, then 300. Freezes 1.3 to 2.1 s, then 1.0 to 2.9 s. Broadcast 0.86, then 0.85 |
+| `gallery` | 2 of 12, 1 | All failures are the first picture p99, mostly 610 to 690 ms. Freezes over 1.5 s on 2 seeds, then **4** |
+
+**`gallery` may be worse.** Its seed 1 froze for 0.8 s before, and now for 3.8 s, which breaks P3. There all estimates were steady at 95% of the free uplink. The freeze began
+2 s after the relay hung, when the send queues of many hosts rose to 100 ms at once. Twelve seeds cannot tell a regression from a reshuffle.
+
+**Stalls cause the broadcast's missed gate on Wi-Fi.** Without them, `real-show-small` passes 38 of 40 seeds. After a stall of S, a broadcast of rate b on an uplink C lags its reference by about
+S × C / (C − b) × L / (b + L), where L is the show's load. The gate allows 100 ms. For the longest stall of 160 ms, that needs a load under 5.3 Mbps on an uplink of 24, and under 2.7 on 12.
+Only plans that spare stalling hosts could approach it.
+
+**On processes, `real-show` keeps only 0.984 to 0.987,** and these rules do not apply there: that engine models the broadcast in its proxy, so no interface counter shows it.
+It thus measures a broadcast from another machine. The simulator without the counters gives 0.981 to 0.987 on three seeds. A host whose broadcast starts late keeps
+its estimate of 23.5 Mbps, and its next probe, at the least gain, queues 25 to 38 ms. Applying the rules to every host without a limit changed nothing (0.984 to 0.987 on three other seeds). A probe that rises over 1 s is untried.
+
+I had guessed that padding raised the wire bytes of `real-show` from 1.14 to 1.36 per payload byte. In one run it was 3% of the bytes. The rest is not traced.

@@ -37,6 +37,14 @@ const QUEUE_DURATION_FACTOR: u32 = 16;
 const MAX_QUEUE_DURATION: Duration = Duration::from_millis(420);
 /// An uplink that delivers less of its traffic has a bottleneck, even if it also stalls.
 const MIN_BACKLOG_DELIVERY_SHARE: f64 = 1.0 / 3.0;
+/// Other traffic of this rate may be a broadcast, which each queue of the uplink delays.
+const MIN_BROADCAST_BPS: f64 = 1e6;
+/// After a stall, the broadcast's backlog displaces the sampled traffic, so the measured capacity
+/// counts as at least this share of the load.
+const MIN_BACKLOG_LOAD_SHARE: f64 = 0.8;
+/// Jitter explains a queue only if its allowance reaches this share of the queue's delay. The end
+/// of any drain also raises the allowance.
+const MIN_JITTER_SHARE: f64 = 0.4;
 /// A shorter queue that drops nothing leaves frames on time.
 const MAX_HARMLESS_DELAY: Duration = Duration::from_millis(150);
 
@@ -80,7 +88,7 @@ struct Decrease {
     earlier_bps: f64,
     latest_at: MonotonicTime,
     confirm_at: MonotonicTime,
-    /// The allowance for noise at its start, if jitter that is measured later could explain it.
+    /// The allowance for noise that later jitter must exceed, if jitter could explain it.
     allowance: Option<Duration>,
     /// Whether it only made room for a symptom probe.
     is_trial: bool,
@@ -207,6 +215,13 @@ impl Estimator {
         now < self.decrease.latest_at + OVERLOAD_MEMORY
     }
 
+    /// Returns the rate of a broadcast on the same uplink, unless a limit leaves room for it.
+    pub fn get_broadcast_bps(&self) -> Option<f64> {
+        let CrossTraffic { recent_bps, usual_bps } = self.cross_traffic;
+        Some(recent_bps.max(usual_bps))
+            .filter(|bps| *bps >= MIN_BROADCAST_BPS && self.limit_bps.is_infinite())
+    }
+
     /// Evaluates the samples if they have reached a new bin. Returns the newest window if it has
     /// met a queue that the sender must drain.
     pub fn update_estimate(&mut self, now: MonotonicTime) -> Option<Window> {
@@ -265,7 +280,11 @@ impl Estimator {
         } else if !has_queue {
             self.start_capacity_probe(now, &observation);
         }
-        let has_probe_queued = was_probing && self.probe.is_none() && self.monitor.is_delayed;
+        // Probes beside a broadcast are small, so a drain would delay more video than their queue.
+        let has_probe_queued = was_probing
+            && self.probe.is_none()
+            && self.monitor.is_delayed
+            && (self.get_broadcast_bps().is_none() || self.was_recently_overloaded(now));
         (self.decrease.latest_at == now || has_probe_queued).then_some(short)
     }
 
@@ -312,7 +331,10 @@ impl Estimator {
         (self.ceiling_bps, self.overload) = (None, None);
         self.decrease.latest_at = MonotonicTime::MIN;
         self.monitor.restart_busy_period();
-        self.end_probe(now, capacity_probe::MAX_GAIN, Duration::ZERO);
+        match self.get_broadcast_bps() {
+            Some(_) => self.end_probe(now, MIN_GAIN, OVERLOAD_MEMORY),
+            None => self.end_probe(now, capacity_probe::MAX_GAIN, Duration::ZERO),
+        }
     }
 
     /// Lowers the estimate to the rate at which a filling queue delivers, if that is below it.
@@ -323,8 +345,11 @@ impl Estimator {
             return false;
         }
         // A pause lowers the rate of a window that contains it, and nothing raises it by much.
-        let capacity_bps = (self.compute_capacity_bps(&observation.busy))
+        let mut capacity_bps = (self.compute_capacity_bps(&observation.busy))
             .max(UTILIZATION * self.compute_capacity_bps(&observation.short));
+        if observation.may_be_backlog && self.get_broadcast_bps().is_some() {
+            capacity_bps = capacity_bps.max(MIN_BACKLOG_LOAD_SHARE * self.load_bps);
+        }
         // The least of many measurements in one overload would be too low.
         if capacity_bps * if self.overload.is_some() { MIN_GAIN } else { 1.0 } >= self.estimate_bps
         {
@@ -343,7 +368,8 @@ impl Estimator {
             if is_bounded { capacity_bps.max(min_bps) } else { capacity_bps },
             observation,
         );
-        self.decrease.allowance = allowance;
+        let queue_delay = observation.short.least_delay.saturating_sub(self.monitor.base_delay);
+        self.decrease.allowance = allowance.map(|it| it.max(queue_delay.mul_f64(MIN_JITTER_SHARE)));
         true
     }
 

@@ -161,7 +161,10 @@ impl Relay {
         match self.streams.get_mut(&id) {
             Some(stream) if stream.get_current_position().is_some_and(has_outputs) => {
                 stream.bitrate_selected_at = links.now;
-                self.budget.compute_bitrate_percent(links.endpoint.estimate_video_delay())
+                let endpoint = &links.endpoint;
+                self.budget.compute_bitrate_percent(
+                    endpoint.estimate_video_delay() + endpoint.get_broadcast_queue_delay(),
+                )
             }
             _ => 100,
         }

@@ -18,6 +18,9 @@ pub(super) const MAX_GAIN: f64 = 2.0;
 const DECISIVE_GAIN: f64 = 1.3;
 /// Three packets in one probe. The measurement cannot resolve a smaller step.
 const MIN_STEP_BPS: f64 = 100e3;
+/// Beside a broadcast, a probe adds at most this share of the uplink, plus a share for noise. The
+/// queue of a failed probe is this share of the time until its feedback arrives.
+const MAX_STEP_SHARE: f64 = 0.15;
 /// The padding of failed probes takes at most this share of the estimate.
 const PADDING_SHARE: f64 = 0.055;
 /// Probes have this interval unless the load exceeds `BUSY_SHARE` of the estimate, or the estimate
@@ -109,6 +112,14 @@ impl Estimator {
         if self.scope == Scope::Uplink && self.limit_bps.is_infinite() && self.highest_bps > min_bps
         {
             rate_bps = rate_bps.min(self.highest_bps);
+        }
+        if let Some(broadcast_bps) = self.get_broadcast_bps() {
+            // Stalls cluster, and a probe would add its padding to their backlog.
+            if observation.may_be_backlog && self.ceiling_bps.is_some() {
+                return None;
+            }
+            let max_step_bps = MAX_STEP_SHARE * (self.estimate_bps + broadcast_bps);
+            rate_bps = rate_bps.min(noise_gain * (self.estimate_bps + max_step_bps));
         }
         let is_due = now >= self.changed_at + interval
             && self.estimate_bps < self.demand_bps.min(self.limit_bps);
@@ -257,7 +268,9 @@ impl Estimator {
     fn record_ceiling(&mut self, now: MonotonicTime, probe: &Probe, capacity_bps: f64) {
         (self.ceiling_bps, self.decrease.is_verified) = (Some(capacity_bps), true);
         let padding_share = (probe.rate_bps - self.load_bps).max(0.0) / self.estimate_bps;
-        let interval = match capacity_bps > MIN_GAIN * self.estimate_bps {
+        // Noise alone leaves room for `MIN_GAIN`, and each further probe would delay a broadcast.
+        let min_gain = MIN_GAIN * if self.get_broadcast_bps().is_some() { MIN_GAIN } else { 1.0 };
+        let interval = match capacity_bps > min_gain * self.estimate_bps {
             true => LONG_WINDOW,
             false => (now - probe.starts_at)
                 .min(LONG_WINDOW)

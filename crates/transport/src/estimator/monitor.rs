@@ -76,6 +76,8 @@ pub struct Monitor {
     /// Whether the newest bin met a queue, and whether the short window did.
     pub is_delayed: bool,
     pub has_queue: bool,
+    /// The delay of the newest bin above `base_delay` if `is_delayed`, and else zero.
+    pub queue_delay: Duration,
     /// Whether the short or the long window lost more than `base_loss`, on several paths.
     pub has_loss: bool,
     horizon: MonotonicTime,
@@ -100,6 +102,7 @@ impl Monitor {
             base_delay: Duration::ZERO,
             is_delayed: false,
             has_queue: false,
+            queue_delay: Duration::ZERO,
             has_loss: false,
             horizon: MonotonicTime::MIN,
             delay_noise: DELAY_TARGET / 3,
@@ -135,6 +138,8 @@ impl Monitor {
         let (has_queue, is_paused) =
             (short.least_delay > threshold, short.longest_gap > MAX_PACKET_GAP + margin);
         (self.is_delayed, self.has_queue) = (short.last_delay > threshold, has_queue);
+        self.queue_delay =
+            if self.is_delayed { short.last_delay - self.base_delay } else { Duration::ZERO };
         if !self.is_delayed {
             (self.queued_since, self.earlier_allowance) = (horizon, allowance);
         }
