@@ -50,4 +50,27 @@ An output now gets monitor audio as a `mute` leaves it, with its format and with
 
 **What remains.** Delay beyond the stated bound, as for edits. Talkback is not covered if both its ends restart within that bound after it moves to the program.
 
-**Tests:** `crates/host-core/tests/host/breaks.rs`, `crates/protocol/src/change/subscription/tests.rs`, `web/tests/console/talk.test.js`, `web/tests/compositor/talkback.test.js`.
+## A restore
+
+An independent check restored a backup from before a break. The hosts' talk was on every program 0.6 s after the confirmation, although lost masks and mutes were kept.
+The first answer was a warning in `confirm-restore`. The rule is now that **a restore never puts on air what a running host had off air**.
+
+A host that joins from an earlier epoch reports the breaks of its last manifest, and the monitor subscriptions of which it is an end. The same command that admits it
+saves what the state lacks, as an ordinary change by `restore`. So its first snapshot has the break, `status` and the console show it, and `talk resume` ends it.
+A report only takes off air. It does not repeat what a later `end_break`, or a `subscribe` with `bus = "program"`, in the history has ended.
+
+| Option | Why not |
+|---|---|
+| Start a break at every restore | A show that was on air would be silent |
+| The host ignores a manifest without its break | The crew could neither see nor end that state |
+| Each host reports only its own break | A restarted host or a new guest would air during a break of the session |
+| Every report counts for all hosts | A host that missed the lost end of a break would silence the session whenever it returns. Only a report of a later manifest than all before it counts for others |
+| Report IDs, or names | A restored state reuses IDs, and 250 names can take 32 KB. A report holds 64-bit hashes, and the limit of a host message rose from 32 to 48 KiB |
+
+A host also keeps the ends of its breaks across its incarnations. Otherwise a break that ends while it joins again would not wait for the input's delay.
+
+**What remains.** A host that restarted and joins before every running one airs until one of those joins, and nothing is kept if all restarted. If the first report is of a
+host that missed the lost end of a break, or of a modified one, that break starts again and the crew must end it. So must it repeat a lost `end_break`.
+A subscription beyond the first 1,024 of both its ends is not kept. A lost `unsubscribe` or take is lost like any other change.
+
+**Tests:** `crates/director-core/src/gateway/tests/off_air.rs`, `crates/host-core/tests/host/breaks.rs`, `crates/protocol/src/change/subscription/tests.rs`, `web/tests/console/talk.test.js`, `web/tests/compositor/talkback.test.js`.

@@ -55,7 +55,6 @@ A path that cannot be written is refused before the secret is issued, because a 
 These were found by reading, and have no test.
 
 - The black filler of an MPEG-TS output and a start at a recovery point take the first SPS of a frame, which on `/v1/publish` may be an unused one.
-- A restore ends a break that began after its backup. `confirm-restore` now says so.
 - A pool machine whose credential is newer than a restored backup exits, as a revoked one does.
 - The entries of a new data or recording directory in its parent are not synced explicitly.
 

@@ -25,7 +25,7 @@ struct MonitorPeriod {
 }
 
 /// When this host applied the end of each break and monitor subscription.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct BusHistory {
     manifest: Arc<Manifest>,
     /// By publisher. `MonotonicTime::MAX` while the break lasts.

@@ -23,6 +23,7 @@ use crate::keys::{PublicKey, Secret};
 use crate::manifest::{Manifest, Track, TrackKind};
 use crate::measurement::HostMeasurement;
 use crate::name::fold_name;
+use crate::off_air::OffAirState;
 use crate::operation::Operation;
 use crate::proxy::Envelope;
 use crate::route::Route;
@@ -128,6 +129,9 @@ pub struct RetainedState {
     /// Those of the incarnation of `checkpoint`, which has ended.
     #[serde(default)]
     pub final_timestamps: FinalTimestamps,
+    // The wire form can omit only the last field.
+    #[serde(default, skip_serializing_if = "OffAirState::is_empty")]
+    pub off_air: OffAirState,
 }
 
 /// Bounds the size of a `Hello`.

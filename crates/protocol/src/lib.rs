@@ -18,6 +18,7 @@ pub mod limits;
 pub mod manifest;
 pub mod measurement;
 pub mod name;
+pub mod off_air;
 pub mod operation;
 pub mod parse_error;
 pub mod plan;

@@ -1,4 +1,5 @@
 mod epochs;
+mod off_air;
 mod proxy;
 
 use serde_json::json;

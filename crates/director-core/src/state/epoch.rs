@@ -54,6 +54,9 @@ pub(super) struct RecoveryState {
     /// By publisher, when a `clear` last became indeterminate.
     #[serde(default)]
     clear_settlement_times: OrdMap<HostId, SessionTimestamp>,
+    /// The greatest manifest version with which a host of an earlier epoch has joined.
+    #[serde(default)]
+    pub reported_version: u64,
 }
 
 impl DirectorState {
@@ -194,6 +197,9 @@ impl Session {
                 Operation::UpdateHost { host, role: None, private: Some(true), uplink_bps: None };
             self.change_manifest(EPOCH_AUTHOR, &[update].into(), None)
                 .expect("any host may be private");
+        }
+        if !self.has_quirk(Quirk::UnreportedBreaks) {
+            self.reinstate_off_air_state(host, retained);
         }
     }
 

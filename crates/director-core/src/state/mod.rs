@@ -23,6 +23,7 @@ mod pool;
 mod request_tests;
 mod restore;
 mod retained_edits;
+mod retained_off_air;
 mod session;
 #[cfg(test)]
 mod tests;

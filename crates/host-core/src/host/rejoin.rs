@@ -9,14 +9,17 @@ use trackmesh_protocol::control::{
 };
 use trackmesh_protocol::edit::{Edit, EditOperation};
 use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::off_air::OffAirState;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use super::member::Member;
+use crate::bus::BusHistory;
 use crate::delivery::DeliveredFrames;
 
 pub(super) struct EndedIncarnation {
     pub state: RetainedState,
     delivered_frames: DeliveredFrames,
+    buses: BusHistory,
     ended_at: MonotonicTime,
     /// The host's session clock at `ended_at`.
     timestamp: SessionTimestamp,
@@ -43,7 +46,9 @@ impl EndedIncarnation {
                 unedited_tracks,
                 has_running_predecessor: false,
                 final_timestamps: member.find_final_timestamps(),
+                off_air: OffAirState::new(&member.manifest, member.host),
             },
+            buses: member.relay.delivery.buses.clone(),
             delivered_frames: member.relay.delivery.list_last_frames(),
             ended_at: now,
             timestamp,
@@ -51,9 +56,10 @@ impl EndedIncarnation {
         })
     }
 
-    /// Tells the next incarnation what this process has sent and delivered, and which edits it retains.
+    /// Tells the next incarnation what this process has sent and delivered, and what it kept off air.
     pub fn pass_state(&self, next: &mut Member) {
         next.relay.delivery.earlier_frames.clone_from(&self.delivered_frames);
+        next.relay.delivery.buses.clone_from(&self.buses);
         next.lost_tracks.clone_from(&self.state.tracks);
         next.first_incarnation = self.first_incarnation;
         next.ended_sent_through = self.state.final_timestamps.sent_through;

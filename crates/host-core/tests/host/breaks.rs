@@ -13,6 +13,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
 
 use crate::network::Network;
+use crate::rejoin::{admit_host, expire_host};
 use crate::subscriptions::change_manifest;
 
 const ALL_HOSTS: &[usize] = &[0, 1, 2];
@@ -172,5 +173,37 @@ fn input_with_an_unknown_or_long_delay_is_heard_during_a_break_and_refused_after
         network.advance_time(5_000);
         assert_eq!(publish_frame(&mut network, "voice", capture_time, lateness_ms), Err(error));
         assert_eq!(count_monitor_frames(&mut network, "voice", CaptureTime::Bounded, 0), [0; 3]);
+    }
+}
+
+#[test]
+fn a_host_that_joins_again_reports_its_breaks_and_monitor_subscriptions() {
+    let mut network = start_network();
+    let operations = json!([{"op": "start_break", "host": "h2"}, build_subscription("monitor")]);
+    send_change(&mut network, ALL_HOSTS, operations);
+    let off_air = expire_host(&mut network).retained.unwrap().off_air;
+    assert_eq!(["h0", "h1", "h2"].map(|host| off_air.is_in_break(host)), [false, false, true]);
+    let is_on_monitor = |host| off_air.has_monitor_subscription("h0/voice", host);
+    assert_eq!(["h1", "h2"].map(is_on_monitor), [true, false]);
+}
+
+#[test]
+fn a_break_that_ends_while_its_host_joins_again_waits_for_the_delay_of_the_input() {
+    let mut network = start_network();
+    send_change(&mut network, ALL_HOSTS, json!([{"op": "start_break"}]));
+    expire_host(&mut network);
+    send_change(&mut network, &[], json!([{"op": "end_break"}]));
+    let (version, timestamp) = (network.manifest.version, network.get_timestamp());
+    admit_host(&mut network, 2, version, timestamp);
+    network.hosts[0].core.set_local_readers(true);
+    for (interval_ms, expected) in [(1_000, Bus::Monitor), (100, Bus::Program)] {
+        network.advance_time(interval_ms);
+        publish_frame(&mut network, "voice", CaptureTime::Bounded, 0).unwrap();
+        network.advance_time(1);
+        let buses = network.hosts[0].events.drain(..).filter_map(|event| match event {
+            HostEvent::FramePublished(frame) => Some(frame.bus),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(buses), [expected], "interval_ms={interval_ms}");
     }
 }

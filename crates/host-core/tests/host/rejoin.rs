@@ -22,7 +22,12 @@ pub fn expire_host(network: &mut Network) -> Box<Hello> {
     hello
 }
 
-fn admit_host(network: &mut Network, incarnation: u32, version: u64, timestamp: SessionTimestamp) {
+pub fn admit_host(
+    network: &mut Network,
+    incarnation: u32,
+    version: u64,
+    timestamp: SessionTimestamp,
+) {
     let (host, incarnation) = (network.get_host_id(0), Incarnation(incarnation));
     send_message(network, DirectorMessage::Welcome { host, incarnation, timestamp });
     let manifest = Manifest { version, ..Manifest::clone(&network.manifest) }.into();

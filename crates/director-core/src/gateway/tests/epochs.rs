@@ -39,19 +39,22 @@ fn create_replica_with_backup() -> (Replica, DirectorState, Counters) {
     (replica, backup, lost)
 }
 
-fn start_group(replica: &mut Replica, start_id: u32) {
+pub(super) fn start_group(replica: &mut Replica, start_id: u32) {
     replica.state = decode(&encode_stored(&replica.state)).unwrap();
     let signer = CheckpointSigner::new(&Secret("TLS key".into()));
     replica.apply_action(Action::StartGroup { start_id, signer }).unwrap();
 }
 
-fn restore_backup(replica: &mut Replica, backup: &DirectorState, start_id: u32) {
+pub(super) fn restore_backup(replica: &mut Replica, backup: &DirectorState, start_id: u32) {
     restore_without_confirmation(replica, backup, start_id);
     replica.apply_action(Action::ConfirmRestore).unwrap();
 }
 
 /// Connects again after the confirmation, which must be due.
-fn reveal_loss(replica: &mut Replica, hello: &Hello) -> Result<crate::HostConnection, Rejection> {
+pub(super) fn reveal_loss(
+    replica: &mut Replica,
+    hello: &Hello,
+) -> Result<crate::HostConnection, Rejection> {
     assert_is_suspended(replica, hello);
     replica.apply_action(Action::ConfirmRestore).unwrap();
     replica.connect_host(hello)
@@ -81,6 +84,7 @@ fn create_rejoin(replica: &Replica, retained: RetainedEdits) -> Hello {
             is_private: false,
             unedited_tracks: vec![],
             has_running_predecessor: false,
+            off_air: Default::default(),
             final_timestamps: Default::default(),
         }),
         ..create_join(0, 1000)
@@ -277,6 +281,7 @@ fn a_host_cannot_start_an_epoch_with_an_altered_checkpoint_or_that_of_another_ho
             is_private: false,
             unedited_tracks: vec![],
             has_running_predecessor: false,
+            off_air: Default::default(),
             final_timestamps: Default::default(),
         });
         let mut rejoined = replica.clone();
@@ -463,6 +468,7 @@ fn a_second_epoch_keeps_the_retained_blank_of_a_lost_track() {
             is_private: false,
             unedited_tracks: vec![],
             has_running_predecessor: false,
+            off_air: Default::default(),
             final_timestamps: Default::default(),
         });
         replica.connect_host(&Hello { retained, ..create_join(0, start_id.into()) }).unwrap();

@@ -518,6 +518,7 @@ fn join_process(
             is_private: false,
             unedited_tracks: Vec::new(),
             has_running_predecessor: false,
+            off_air: Default::default(),
             final_timestamps,
         }),
         ..create_join(index, 0)

@@ -62,6 +62,8 @@ pub(crate) enum Quirk {
     UnwitnessedRevocations,
     /// No command adds to the incident log.
     NoIncidentLog,
+    /// A host of an earlier epoch reports no breaks or monitor subscriptions.
+    UnreportedBreaks,
 }
 
 impl RulesVersion {
@@ -82,6 +84,7 @@ impl RulesVersion {
             | ImplicitEndOfEdits
             | NoIncidentLog
             | UndelayedClears
+            | UnreportedBreaks
             | UnwitnessedRevocations => Self::V5,
         };
         self <= last_version
