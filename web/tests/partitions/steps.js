@@ -202,11 +202,18 @@ async function controlOverSeveralHops(show, random) {
   await sleep(500);
 }
 
-/** Fails a host, stops all directors `leadMs` later, and then lets the host return. */
+/**
+ * Fails a host, stops all directors `leadMs` later, and then lets the host return. If `failHost`
+ * returns an edit, it must settle in that time, because P5 exempts a host with a pending edit.
+ */
 async function failBeforeOutage(show, host, failHost, leadMs) {
   await show.requireDelivery(show.getOtherHosts(host), async () => {
-    await failHost();
-    await sleep(leadMs);
+    const edit = await failHost();
+    const isSettled = () => getVerdict(edit) !== "pending";
+    await Promise.all([
+      sleep(leadMs),
+      edit && waitUntil("an edit settles in a cut", leadMs, isSettled),
+    ]);
     await show.killReplicas();
     await sleep(200);
     await restoreLinks();
@@ -241,7 +248,7 @@ async function cutWithEditBeforeOutage(show, random) {
   const host = random.drawItem(show.performers);
   const cutWithPendingEdit = async () => {
     await isolateMachines(show, host.machines);
-    submitHidingEdit(show, host);
+    return submitHidingEdit(show, host);
   };
   await failBeforeOutage(show, host, cutWithPendingEdit, 3000);
 }
