@@ -185,7 +185,7 @@ pub enum Observation {
     /// To a restarted host: the greatest timestamp that the sender received from its earlier
     /// incarnations, on any track.
     Timestamp(Option<SessionTimestamp>),
-    /// The heartbeats of this third host have stopped.
+    /// The heartbeats of this host have stopped or, if it is the sender, will stop at its exit.
     Silence(HostId),
     /// The sender has paused or its monotonic clock has jumped, and it reaches no director.
     ClockGap { sent_at: MonotonicTime },

@@ -68,7 +68,7 @@ enum Precedence {
     ChildOfPublisher,
     ChildWithoutBackup,
     Child,
-    /// A planned backup whose host cannot reach the failed parent either.
+    /// A planned backup whose host cannot reach the failed parent either, or has its exit notice.
     CorroboratedFailure,
     /// The plan reserves capacity for the children of a failed host. Their descendants see the
     /// same lag, so a lease closer to the publisher comes first.
@@ -329,7 +329,9 @@ fn rank_output(
             let get_parent = |node: &RouteNode| Some(*position.route.get_node(node.parent?));
             let reaches_parent =
                 get_parent(node).is_some_and(|parent| links.is_reachable(parent.host));
-            if lease.cause == RepairCause::Silence && !reaches_parent {
+            if lease.replaces_leaving_parent
+                || (lease.cause == RepairCause::Silence && !reaches_parent)
+            {
                 return Precedence::CorroboratedFailure;
             }
             let depth = std::iter::successors(get_parent(node), get_parent).count();

@@ -272,6 +272,7 @@ impl Relay {
                 peer,
                 request,
                 self.backlog.had_long_queue(links.now),
+                &self.silences,
             )
         }) {
             RequestOutcome::Done => {}
@@ -321,6 +322,8 @@ impl Relay {
     /// Tells every child to move to its backup. Forwarding continues until the host exits.
     pub fn begin_leave(&mut self, links: &mut Links) {
         self.leaving = true;
+        // Precedes the declines, so that a supplier has it before a child's request.
+        silence::broadcast_silence(links, links.local_host);
         self.admit_outputs(links);
     }
 

@@ -91,6 +91,8 @@ pub(crate) struct Lease {
     pub first_pushed_frame: Option<u64>,
     /// See `RepairRequest::is_starved`.
     pub is_starved: bool,
+    /// Whether the holder's parent has announced its exit.
+    pub replaces_leaving_parent: bool,
 }
 
 /// Returns when a lease ends that `holder` has not requested on its route.

@@ -1,4 +1,4 @@
-//! Shares the loss of a supplier with the peers that get no media from it.
+//! Shares the loss of a supplier, or this host's exit, with the peers that get no media from it.
 //!
 //! The director needs the reports of a majority, and a link without media times out up to 600 ms
 //! later than one with fast heartbeats, and an idle one later still. See `journal/host-liveness.md`
@@ -22,6 +22,8 @@ const OBSERVATION_LIFETIME: Duration = Duration::from_millis(200);
 const SLOW_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
 /// A probe that observations have started fails within this time.
 const PROBE_DURATION: Duration = Duration::from_secs(1);
+/// Covers the handover and the plan that follows the exit.
+const EXIT_NOTICE_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct SilenceObservations {
@@ -30,6 +32,8 @@ pub(super) struct SilenceObservations {
     /// By suspect, when enough observers last reported it.
     probe_times: BTreeMap<HostId, MonotonicTime>,
     next_slow_announcement_at: Option<MonotonicTime>,
+    /// By peer, when it announced its own exit.
+    exit_notice_times: BTreeMap<HostId, MonotonicTime>,
 }
 
 impl SilenceObservations {
@@ -49,14 +53,21 @@ impl SilenceObservations {
             }
             self.next_slow_announcement_at = Some(links.now + SLOW_ANNOUNCEMENT_INTERVAL);
         }
-        let peers = links.endpoint.iter_peers().filter(|peer| links.is_reachable(*peer));
-        for peer in Vec::from_iter(peers) {
-            links.send_observation(peer, Observation::Silence(suspect));
-        }
+        broadcast_silence(links, suspect);
+    }
+
+    /// Returns whether `host` has announced its exit within `EXIT_NOTICE_LIFETIME`.
+    pub fn is_leaving(&self, now: MonotonicTime, host: HostId) -> bool {
+        self.exit_notice_times.get(&host).is_some_and(|time| now - *time < EXIT_NOTICE_LIFETIME)
     }
 
     /// Probes `suspect` once enough peers have lost it.
     pub fn handle_observation(&mut self, links: &mut Links, observer: HostId, suspect: HostId) {
+        if observer == suspect {
+            self.exit_notice_times.retain(|_, time| links.now - *time < EXIT_NOTICE_LIFETIME);
+            self.exit_notice_times.insert(suspect, links.now);
+            return;
+        }
         if !links.is_reachable(suspect) {
             return;
         }
@@ -68,5 +79,12 @@ impl SilenceObservations {
             self.probe_times.insert(suspect, links.now);
             links.verify_liveness(suspect);
         }
+    }
+}
+
+pub(super) fn broadcast_silence(links: &mut Links, host: HostId) {
+    let peers = links.endpoint.iter_peers().filter(|peer| links.is_reachable(*peer));
+    for peer in Vec::from_iter(peers) {
+        links.send_observation(peer, Observation::Silence(host));
     }
 }

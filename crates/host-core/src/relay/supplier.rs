@@ -8,6 +8,7 @@ use trackmesh_protocol::manifest::TrackKind;
 
 use super::backlog::compute_backfill_limit_bytes;
 use super::position::{Lease, Output, compute_provisional_expiry};
+use super::silence::SilenceObservations;
 use super::stream::Stream;
 use crate::links::{FRAME_LIFETIME, Links, Urgency};
 use crate::message::{RepairCause, RepairRequest, Signal, encode_signal};
@@ -75,6 +76,7 @@ impl Stream {
         peer: HostId,
         request: &RepairRequest,
         had_long_queue: bool,
+        silences: &SilenceObservations,
     ) -> RequestOutcome {
         let (now, is_paused) = (links.now, self.is_paused(links));
         let Some(position) = self
@@ -117,12 +119,17 @@ impl Stream {
         {
             return RequestOutcome::Refused;
         }
+        // Such a parent counts as failed, although it still answers and forwards.
+        let leaving_parent = parent.filter(|parent| {
+            request.cause >= RepairCause::Declined && silences.is_leaving(now, *parent)
+        });
         let lease = Lease {
             cause: request.cause,
             granted_at: now,
             expires_at: now + LEASE_DURATION,
             first_pushed_frame: None,
             is_starved: request.is_starved,
+            replaces_leaving_parent: leaving_parent.is_some(),
         };
         if let Some(output) = position.outputs.iter_mut().find(|output| output.host == peer) {
             output.released_until = now;
@@ -144,7 +151,10 @@ impl Stream {
         let can_supply = if request.cause == RepairCause::Offload {
             position.is_independent_of(peer) && !had_long_queue
         } else {
-            node.backup == Some(position.index) || is_ahead || is_independent
+            node.backup == Some(position.index)
+                || is_ahead
+                || is_independent
+                || leaving_parent.is_some_and(|parent| position.is_independent_of(parent))
         };
         if !can_supply {
             return RequestOutcome::Refused;
@@ -211,6 +221,7 @@ impl Stream {
                 expires_at: compute_provisional_expiry(links, orphan),
                 first_pushed_frame: Some(first_frame),
                 is_starved: false,
+                replaces_leaving_parent: false,
             };
             let output = Output::new(orphan, Some(lease));
             self.positions.get_mut(&route.id).expect("route is current").outputs.push(output);

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use trackmesh_host_core::HostEvent;
 use trackmesh_protocol::control::{HostReport, SessionUpdate};
 use trackmesh_protocol::frame::PublishMetadata;
@@ -158,6 +160,42 @@ fn a_leaving_relay_hands_over_before_it_exits() {
     network.publish_frames(30);
     network.assert_all_delivered(&[1, 3, 4, 5]);
     assert!(network.hosts[3].frames.iter().all(|frame| frame.metadata.delay_us < 70_000));
+}
+
+/// Asserts that host `child` gets every frame without a pause while its parent, host `relay`, exits.
+fn assert_lossless_exit(network: &mut Network, relay: &'static [usize; 1], child: usize) {
+    let first_index = network.hosts[child].frames.len();
+    network.hosts[relay[0]].core.begin_leave(network.now);
+    network.publish_frames(13);
+    network.isolate_hosts(relay);
+    network.publish_frames(30);
+    network.assert_all_delivered(&[child]);
+    let frames = &network.hosts[child].frames[first_index..];
+    let max_delay_us = frames.iter().map(|frame| frame.metadata.delay_us).max();
+    assert!(max_delay_us < Some(100_000), "max_delay_us={max_delay_us:?}");
+}
+
+#[test]
+fn a_backup_gives_its_reserve_for_stalls_to_the_child_of_a_leaving_relay() {
+    // The publisher's second copy fits only into that reserve.
+    let mut network = Network::with_uplink(3, 4_000_000);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    for _ in 0..2 {
+        network.publish_frames(12);
+        network.advance_time(100);
+        network.now += Duration::from_millis(250);
+    }
+    network.publish_frames(12);
+    assert_lossless_exit(&mut network, &[1], 2);
+}
+
+#[test]
+fn a_host_that_is_not_ahead_supplies_the_child_of_a_leaving_relay() {
+    // Each uplink carries two copies, so the backup is full. No other host is ahead of host 4.
+    let mut network = Network::with_links(5, 4_000_000, Duration::from_millis(1));
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 2, Some(0)), (4, 1, Some(0))]);
+    network.publish_frames(30);
+    assert_lossless_exit(&mut network, &[1], 4);
 }
 
 #[test]
