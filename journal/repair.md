@@ -100,6 +100,27 @@ kept requesting the old one, and every supplier declined. Sending each segment t
 Instead, a supplier answers an orphan's request for an earlier route with its newest segment. In the stored schedule
 `missed-route-on-cut-link-12251`, which has no director at that time, the freeze of 3.7 s became no missed frame.
 
+## The child of a leaving relay
+
+Under injected stalls, the promise check lost one frame in a rolling restart, 2.3 s after a stall. The child still depended on its parent at the exit,
+and resumed 405 ms later. The first guess, a failure timeout that the stall had raised, does not explain why the handover had not moved the child.
+Six traced processes, stopped together for 420 and 600 ms and restarted from 1.9 s later, showed the cause in 1 of 64 exits:
+
+1. For 2 s after a stall, an uplink keeps a [reserve](uplink-estimator.md), which it gives to an orphan only if it cannot reach the parent either. A leaving parent still answers, so the backup declined.
+2. The other members refused because they were not ahead of the child, to which the parent still forwarded.
+3. The child avoids such hosts for 700 ms, so it had nobody to ask at the exit, 400 ms after the decline.
+
+| Option | Assessment |
+|---|---|
+| Excuse such a loss in the check | Refused by an independent review as less strict |
+| Hand over for longer, or repeat the decline at the exit | Not built. The same hosts would refuse for the same reasons |
+| Send offload requests during the handover | Not built. An offload gets no reserve either |
+| **The leaving host announces its own silence, and suppliers treat it as failed for 2 s** | Chosen. The backup gives its reserve, and any member whose supply avoids that host may grant a lease |
+
+The announcement is the existing `Silence` observation, so no encoding changes. In the simulator, with six hosts at the check's bitrates and a restart 1.2 to 1.9 s after a pause of all,
+6 of 200 seeds missed frames before, and none after. Each of the two effects has a test in `repair.rs`; their shares of that gain were not measured separately.
+A child can still lose frames if no uplink has room, or if the announcement is lost and its retransmission follows the child's request.
+
 ## The rules in 0.3.0
 
 A child asks its backup for a lease, and for the fragments that it lacks, when its parent is silent, declines, or lags behind what the
