@@ -262,5 +262,6 @@ The tests with real deadlines ran 4 to 6 at once on 6 cores, while a real-time b
 
 The repair test of `whip-obs` failed 8 of 13 runs, because the kernel does not count these stalls as stolen time. With the stalls added to the counters that it reads, it passed 20 of 20.
 
-`console/delivery` failed 3 of 33 runs with stalls and none without, and is unchanged. Its proxy drops every tenth datagram to one host and, when it stalls, is also a queue
-that all links share. The host then estimated its idle downlink at 0.5 Mbps, and its video stayed off air for 50 to 60 s after the loss had ended. Why the estimate rose so slowly was not traced.
+`console/delivery` failed 4 of 34 runs with stalls and 0 of 4 without, and is unchanged. Its proxy drops every tenth datagram to one host and, when it stalls, is also a queue
+that all links share. The host then estimates its idle downlink at 0.5 Mbps and sheds its video. A change that stopped reading random loss as a bottleneck in virtual time
+still failed 5 of 84 runs, 12 at once. My first reading, a slow recovery after the loss, was wrong: the failed test never ends its loss.
