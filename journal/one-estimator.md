@@ -248,3 +248,12 @@ It thus measures a broadcast from another machine. The simulator without the cou
 its estimate of 23.5 Mbps, and its next probe, at the least gain, queues 25 to 38 ms. Applying the rules to every host without a limit changed nothing (0.984 to 0.987 on three other seeds). A probe that rises over 1 s is untried.
 
 I had guessed that padding raised the wire bytes of `real-show` from 1.14 to 1.36 per payload byte. In one run it was 3% of the bytes. The rest is not traced.
+
+## Random loss on an idle downlink
+
+With injected stalls, a console test named a downlink with 10% random loss as one of 0.5 Mbps in 3 of 33 runs. A stall of the path looks like a shared queue, and starts a probe at the routed rate.
+The heartbeats before it are too few to show the loss, so the probe's first lost packets failed it. A first estimate from loss alone now needs significantly more than the 12% that a passed probe may lack.
+In the transport's test network, 21 of 60 seeds got a false estimate before, and none after.
+
+The estimate ended within 5 s of the loss on all 21. It seemed to last for a minute because the failed console test never ended its loss.
+So a false estimate can probably outlast random loss that continues; that is not fixed.

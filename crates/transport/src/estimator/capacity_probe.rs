@@ -173,7 +173,10 @@ impl Estimator {
         if has_queue && observation.is_paused {
             self.end_probe(now, self.gain, LONG_WINDOW);
         } else if self.estimate_bps.is_infinite() {
-            if has_failed && elapsed >= SHORT_WINDOW + allowance {
+            // The heartbeats before the probe are too few to have shown random loss.
+            let is_full =
+                has_queue || has_loss && observation.exceeds_loss(&during, 1.0 - MIN_SENT_SHARE);
+            if is_full && elapsed >= SHORT_WINDOW + allowance {
                 let capacity_bps =
                     self.compute_capacity_bps(&short).max(self.compute_capacity_bps(&during));
                 if capacity_bps > MIN_SENT_SHARE * probe.rate_bps {

@@ -154,6 +154,31 @@ fn random_loss_or_a_longer_path_is_no_bottleneck() {
     });
 }
 
+/// A stall of the path looks like a shared queue, which starts a probe at the routed rate.
+#[test]
+fn random_loss_and_stalls_of_an_idle_downlink_are_no_bottleneck() {
+    assert_failure_rates(&[0.1], 20, |&loss_probability, seed| {
+        let mut network = Network::create_connected(4);
+        network.set_seed(seed);
+        (network.delay_us, network.step_us) = (500, 1000);
+        let node = &mut network.nodes[0];
+        let (capacity_bps, queue_us) = (FAST_BPS, 1_000_000);
+        node.downlink =
+            Some(Downlink { capacity_bps, queue_us, loss_probability, ..Downlink::default() });
+        node.endpoint.set_downlink_demand(560_000);
+        node.endpoint.set_routed_downlink(560_000);
+        for _ in 0..10 {
+            let stall_us = network.rng.random_range(100_000..300_000);
+            network.delivery_resumes_at_us = network.now_us + stall_us;
+            let interval_ms = network.rng.random_range(300..2000);
+            network.advance_ms(interval_ms);
+            let estimate_bps = network.nodes[0].endpoint.downlink_estimate_bps();
+            ensure!(estimate_bps.is_none(), "estimate_bps={estimate_bps:?}");
+        }
+        Ok(())
+    });
+}
+
 #[test]
 fn estimate_follows_the_capacity_despite_random_loss() {
     let cases = [(100_000, 0.0), (100_000, 0.15), (20_000, 0.03)];
