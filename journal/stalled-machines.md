@@ -79,7 +79,7 @@ the first violation ends the test, so this is no retry of a failure. A timeout s
 
 - **A rolling restart lost a frame** 2.3 s after a stall: a child was repaired 405 ms after its parent's exit, against delays of at most 201 ms in 6 quiet recordings.
   I blamed the failure timeout, which pauses lengthen, and proposed to excuse such a loss. An independent review refused that as less strict, and showed that the handover
-  had not moved the child. It is a fault of the product, and the check is unchanged.
+  had not moved the child. It was a fault of the product, [now fixed](repair.md), and the check is unchanged.
 - **`cutWithEditBeforeOutage`** stopped the directors after a fixed 3 s, and assumed a verdict by then, which normally takes 2.4 s. After stalls the renewal came 13 ms before the outage,
   so the edit was pending, which P5 exempts. The step now waits for the verdict, with the same 3 s as a limit that only stalls extend.
 
@@ -96,7 +96,7 @@ Busy loops with `SCHED_FIFO` blocked the cores, and each check had 3 cores.
 | All cores, 100 to 600 ms, 2 s apart, for 5 minutes | passed in 3 | **failed** in the second, before the wait for the verdict |
 | All cores, 100 to 700 ms, 2.5 s apart | **failed** in the second: the rolling restart | passed in 1, with 45 s of stalls |
 
-Each row with stalls is one run. With that wait, 36 rounds of the step and two others passed, 24 of them under such stalls.
+Each row with stalls is one run. With that wait, 36 rounds of the step and two others passed, 24 of them under such stalls. With the fixed handover, the last row passed in 4 and 1 recordings, the fourth after the stalls had ended.
 
 A corrupt payload in a stalled recording, and a freeze of 2.5 s in the second recording, each failed the test. The same stalled recording twice was inconclusive.
 Real stolen time did not occur, so only a replaced `/proc/stat` has tested its sampling.
