@@ -510,32 +510,39 @@ These are all complete runs of 100 to 110 s, two at a time on four shared cores.
 
 | Code | Seed | Variant | Faults | Frames | Pictures | Switches under an edit | Result |
 |---|---:|---|---:|---:|---:|---:|---|
-| Before the fix | 2 | | 17 | 105,506 | 14,133 | 112 | passed |
+| Before the clock's fix | 2 | | 17 | 105,506 | 14,133 | 112 | passed |
 | | 3 | B-frames | 18 | 111,785 | 14,161 | 106 | **failed**: the clock, below |
 | | 4 | | 19 | 125,003 | 15,858 | 122 | passed |
 | | 5 | No pool; only hosts fail | 18 | 108,633 | 15,176 | 164 | passed |
 | | 7 | B-frames, 3% loss | 22 | 126,974 | 16,693 | 141 | an error of the check |
 | | 8 | Double | 29 | 118,269 | 16,386 | 121 | an error of the check |
 | | 9 | Double, B-frames, 3% loss | 29 | 124,854 | 16,702 | 106 | an error of the check |
-| After the fix | 3 | | 20 | 117,118 | 16,405 | 146 | passed |
+| After it | 3 | | 20 | 117,118 | 16,405 | 146 | passed |
 | | 10 | Double, B-frames, 3% loss | 29 | 120,549 | 15,968 | 101 | passed |
 | | 11 | Hosts fail, and the leader is paused | 20 | 115,784 | 15,278 | 130 | passed |
+| With plans around cuts, and gentler probes | 12 | Double, B-frames | 26 | 123,661 | 16,437 | 132 | passed |
+| | 13 | | 18 | 113,319 | 15,527 | 145 | passed |
+| A branch with the fix of a leaving relay | 14 | No pool; only hosts fail | 17 | 112,881 | 14,417 | 150 | passed |
+| A branch with the fixes of restores and lossy downlinks | 15 | Double, 3% loss | 28 | 126,713 | 17,315 | 137 | passed |
 
-Together they have 5,526 changes, 5,304 edit commands and 94,953 masked regions. No hidden pixel was shown. In the runs that passed, the longest gap at another host was 246 ms,
-and changes resumed within 1.3 s. A pool machine was a parent in 2,480 of 2,825 sampled plans, and the fast performer in 538.
+The first seven used a release build, and the others development builds. No run had all of the last fixes together.
+In all, they have 7,613 changes, 7,251 edit commands and 136,163 masked regions. No hidden pixel was shown. In the runs that passed, the longest gap at another host was 246 ms,
+and changes resumed within 1.3 s. A pool machine was a parent in 3,238 of 3,916 sampled plans, and the fast performer in 665.
 
 | Further case | Result |
 |---|---|
 | The only relay between two sides unsubscribes: plainly, without a director link, while paused, before a restart of the publisher or of the leader. Then it is removed | It went on relaying until its removal. Of about 100 later frames in each case, it delivered none and had none in memory |
 | Five replicas in three regions, with 5 cuts of the leader's region | The distant replica led at no cut. Changes stopped for 1.0 to 1.1 s, and no check failed |
 | A restore with running hosts, with a paused publisher, and with a restarted pool machine | Lost masks and mutes stayed in force, and the longest gap was 0.53 s. **A lost break ended** |
+| After that fix, a lost break and a lost move to the monitor bus: with running hosts, a paused or restarted publisher, two restores with or without a confirmation between them, a resume before the confirmation, and a rollback of all disks | Nothing aired in these 7 runs, and the voices returned at the resume |
+| The same, after a restart of both the publisher and a listener | 0.2 s aired, until a running host had joined. [That remains](breaks.md#a-restore), and the manual says to repeat such a break |
 
 ### Findings
 
 | Finding | State |
 |---|---|
 | A replica that was paused for 1.0 to 1.2 s answered its hosts' waiting pings before its clock included the pause. They set their clocks back by up to 340 ms, for up to 7 s. Edits with `offset_us` were `accepted` 288 ms early, and 230 ms of a break aired | Fixed: a replica answers only from a verified clock. Before, 7 of 24 such pauses set a clock back by over 20 ms; after, 0 of 30 |
-| A restore ends a break that began after the backup. Its audio aired 0.3 to 0.6 s after the confirmation, although lost mutes stay in force | **Open.** `confirm-restore` now tells the operator to repeat a lost break. By reading, the same holds for a lost move to the monitor bus |
+| A restore ends a break that began after the backup. Its audio aired 0.3 to 0.6 s after the confirmation, although lost mutes stay in force | Fixed: a running host [reports what it has off air](breaks.md#a-restore) |
 
 **Errors of the check.** In seed 7 it took audio for talkback that was captured after the listener had been unsubscribed. In seeds 8 and 9 it charged a failed host's own gap to the simultaneous fault of the directors.
 A first run of seed 8 started a pool machine twice, and gave no result. Seed 3 also had one audible packet in a break, on the output of a host that had just resumed. That host had received no frame then,
@@ -543,7 +550,7 @@ so it is probably the decoder's overlap with the audio from before the pause.
 
 ### Reproductions of earlier bugs
 
-141 scripts from earlier independent tests reproduce the bugs of 0.2.2 and before. They ran before the fix, with the upgrade steps `--key-file`, `?format=opaque` and `confirm-restore`.
+141 scripts from earlier independent tests reproduce the bugs of 0.2.2 and before. They ran before these fixes, with the upgrade steps `--key-file`, `?format=opaque` and `confirm-restore`.
 
 | Result | Scripts |
 |---|---:|
@@ -553,12 +560,31 @@ so it is probably the decoder's overlap with the audio from before the pause.
 | A restart of all replicas took 9.8 s on one shared core; right on four | 1 |
 | The trigger no longer exists: a group of one grows, or a frame leads the clock | 4 |
 
+The 15, and the 12 scripts for the history of edits and versions, were right again on the build of seed 15.
 Of 19 scripts for the faults of 0.1.3, 18 are right. In the other, a subscriber without a slot waits 7.9 s for the encoder's keyframe, which is a [known issue](../docs/known-issues.md); with a slot it does not wait.
 28 stored scenarios ran in the simulator. Seven miss a gate, and none breaks a promise.
+
+### Review of changed tests
+
+These were judged by reading each diff.
+
+| Change | Verdict |
+|---|---|
+| The two checks above record again until each step has evidence without stalls | At first less strict: shares were added, so two recordings could hide the same half of a step. As strict now that a step counts with its best recording. An intermittent late frame that coincides with a stall is excused, and a later recording then supplies that step |
+| They also count stolen time, and the stalls of each core | As strict, since an excused step needs another recording |
+| A short loss in a rolling restart was to be excused within 24 s of a stall | **Refused.** It repeated a run until it passed, and blamed the failure timeout, which a handover does not use. The loss was [a fault of the product](repair.md), and is fixed |
+| `cutWithEditBeforeOutage` waits for its verdict | At first without a limit; as strict with the step's own 3 s |
+| `compositor/edits` and `encoders/stage` allow black on frames that a stall moved past a `clear` | Accepted. They only hide more, and `compositor/edits` still needs three exact boundaries. In `stage`, jitter can excuse one black frame |
+| `compositor/edits` allows a second drawing before a missing frame | Less strict, only toward black. An early mask passes if the page also drops the next frame |
+| `mask-editor` allows 6 pixels for each edge | Less strict. That is 3.3% of each axis, also inward. Comparing the operation with the drawn rectangle would need no such tolerance |
+| The console's tests accept the question about a moved button | As strict: the tests of that question opt out, and one now requires that none appears |
+| `encoders/mpegts` waits for a closed source after a logged pause | As strict without a pause |
+| `a_restarted_host_is_not_shed_while_it_opens_a_long_link` | A new test, with a control. It does not check that a long link which stays cut is shed |
+| The recovery rule accepts any estimate of a host without a limit | **Less strict**, and that is the default host. An estimate that stays low shows only if a subscription stays shed, not if it stays downgraded |
 
 ### Not covered
 
 - That the key changes. The driver sees only that an unmodified host decrypts nothing; the tests `key_changes` and `forgery` look inside.
 - Crops, moving masks, WHIP and MPEG-TS input, the pages, isolated recordings and the multiview, under these faults.
-- More than one session on a pool machine, a rollback of all disks during a break, delay on the hosts' links outside the regional run, and more than six hosts.
+- More than one session on a pool machine, delay on the hosts' links outside the regional run, and more than six hosts.
 - The reproduction for unread responses, which needs a manifest of several megabytes.
