@@ -479,7 +479,7 @@ and those around a stall of the client, are not expected from 400 ms before unti
 
 ## The new parts of 0.3.0
 
-This is the work of a model that wrote none of the product. It listed the promises anew from the brief and the manual, and read the product's code only to trace a failure.
+This is the work of a model that wrote none of the product. It listed the promises anew from the requirements and the manual, and read the product's code only to trace a failure.
 
 **Problem.** The two checks above carry opaque payloads. They see no pixel, no pool machine, no bus and no break.
 A temporary driver, which is not kept, recorded real processes: three replicas, two pool machines and six performers, of which one is private and one has a fast uplink and no program.
