@@ -20,6 +20,8 @@ struct Compaction {
     /// The group `group-N` is at index `N - 1`, and likewise the layout `layout-N`.
     groups: Vec<Vec<String>>,
     layouts: Vec<(Layout, SharedLayout)>,
+    /// The indexes of the groups that have these hosts, in any order.
+    group_indexes: BTreeMap<BTreeSet<String>, Vec<usize>>,
 }
 
 /// Returns the names that have each value, in the order of the values' first occurrences.
@@ -84,11 +86,10 @@ impl From<ShowHost> for WrittenHost {
 impl Compaction {
     /// Returns `@GROUP`. The order of `hosts` counts only if `is_ordered`.
     fn intern_group(&mut self, hosts: &[String], is_ordered: bool) -> String {
-        let is_equal = |group: &Vec<String>| {
-            group == hosts
-                || !is_ordered && BTreeSet::from_iter(group) == BTreeSet::from_iter(hosts)
-        };
-        let index = self.groups.iter().position(is_equal).unwrap_or_else(|| {
+        let indexes = self.group_indexes.entry(hosts.iter().cloned().collect()).or_default();
+        let is_equal = |index: &usize| !is_ordered || self.groups[*index] == hosts;
+        let index = indexes.iter().copied().find(is_equal).unwrap_or_else(|| {
+            indexes.push(self.groups.len());
             self.groups.push(hosts.to_vec());
             self.groups.len() - 1
         });
