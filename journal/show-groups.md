@@ -26,3 +26,9 @@ Applying it took 0.24 s on a loaded machine. The export must expand to exactly t
 The console has no seats either: it exchanges two hosts in all subscriptions, layouts and scenes, in one change. An exchange, unlike a replacement, can be reverted by repeating it.
 Monitor subscriptions are only added, so that a swap puts nothing on air that was off air.
 My first version stored the scenes without their buses. A scene's program voice then became a monitor voice for a host that had it as talkback, which the browser test found.
+
+## The time of an export
+
+The release timing found `manifest export` the slowest command: 285 ms for 100 hosts with random subscriptions, against 23 ms in 0.2.2. Each new group was compared with all earlier ones,
+and each comparison built two sets. With a map from hosts to groups, a fresh show of that kind takes 47, 41 and 41 ms instead of 641, 580 and 580
+(development profile, loaded machine, alternating). The output is identical.
