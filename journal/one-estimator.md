@@ -200,7 +200,7 @@ The scenarios' gates above were measured before both changes.
 - A probe that passed only because noise hid its queue cubed the gain. The next one queued 100 to 200 ms, and its drain delayed video by 200 ms more.
 - At a delay of 250 ms, a retransmission misses the deadline. Each lost packet on Wi-Fi then freezes a picture for 450 ms, and such freezes merge.
 
-The rules below apply while the interface counters show at least 1 Mbps of other traffic and no limit is set, except the last two. Each was a switch in one binary.
+The rules below apply while the interface counters show at least 1 Mbps of other traffic and no limit is set, except the last two. In the end all but the last were confined to noisy uplinks, as the next section says. Each was a switch in one binary.
 The figures are means of `real-show-small` on 60 to 90 seeds. Differences under about 100 ms are noise, and a few seeds dominate the missed frames.
 
 | Rule | Measured | Missed frames | Decodable freeze, ms |
@@ -225,7 +225,7 @@ The figures are means of `real-show-small` on 60 to 90 seeds. Differences under 
 | Never a second probe at once | An estimate stayed far too low, and one picture froze for 4 s |
 | The usual rate follows the last 400 ms | TCP's catch-up counted, and one picture froze for 10 s |
 
-Before and after, on seeds from 501 that no tuning used:
+Before and after, with the rules on wired uplinks too, on seeds from 501 that no tuning used:
 
 | Scenario | Passed | Details |
 |---|---|---|
@@ -236,9 +236,6 @@ Before and after, on seeds from 501 that no tuning used:
 | `real-show-wifi` | 0 of 6, 0 | Missed frames 436, then 300. Freezes 1.3 to 2.1 s, then 1.0 to 2.9 s. Broadcast 0.86, then 0.85 |
 | `gallery` | 2 of 12, 1 | All failures are the first picture p99, mostly 610 to 690 ms. Freezes over 1.5 s on 2 seeds, then **4** |
 
-**`gallery` may be worse.** Its seed 1 froze for 0.8 s before, and now for 3.8 s, which breaks P3. There all estimates were steady at 95% of the free uplink. The freeze began
-2 s after the relay hung, when the send queues of many hosts rose to 100 ms at once. Twelve seeds cannot tell a regression from a reshuffle.
-
 **Stalls cause the broadcast's missed gate on Wi-Fi.** Without them, `real-show-small` passes 38 of 40 seeds. After a stall of S, a broadcast of rate b on an uplink C lags its reference by about
 S × C / (C − b) × L / (b + L), where L is the show's load. The gate allows 100 ms. For the longest stall of 160 ms, that needs a load under 5.3 Mbps on an uplink of 24, and under 2.7 on 12.
 Only plans that spare stalling hosts could approach it.
@@ -248,6 +245,27 @@ It thus measures a broadcast from another machine. The simulator without the cou
 its estimate of 23.5 Mbps, and its next probe, at the least gain, queues 25 to 38 ms. Applying the rules to every host without a limit changed nothing (0.984 to 0.987 on three other seeds). A probe that rises over 1 s is untried.
 
 I had guessed that padding raised the wire bytes of `real-show` from 1.14 to 1.36 per payload byte. In one run it was 3% of the bytes. The rest is not traced.
+
+## Only on noisy uplinks
+
+With the rules on wired uplinks too, `gallery` froze for 3.8 s on seed 1 instead of 0.8 s, which breaks P3. All estimates were steady at 95% of the free uplink. The freeze began
+2 s after the relay hung, when the send queues of many hosts rose to 100 ms at once. I first took it for a reshuffle, but on 24 seeds freezes over 2.2 s rose from 0 to 8. Seeds 513 to 524:
+
+| Variant | Freezes over 2.2 s | Mean of the longest freeze, ms | Missed frames |
+|---|--:|--:|--:|
+| Before | 0 | 950 | 543 |
+| The rules on all uplinks | 5 | 1,642 | 2,105 |
+| The same, but probes are as large as before until one meets the bottleneck | 4 | 1,689 | 1,316 |
+| Only the bound on a probe | 3 | 1,333 | 982 |
+| **The rules only where the allowance for noise exceeds 15 ms** | 0 | 950 | 543 |
+
+My guess that the slower start shaped a worse first plan was wrong. The bound on a probe seems to suffice, and why is not traced.
+
+The last variant was chosen because it makes no wired scenario worse than it was. `real-show-small` keeps its gain on seeds 501 to 600: 22 pass, 2 freeze for over 1.5 s (at most 1.6 s), and 17 frames are missed.
+Its full quality misses the gate on 15 seeds instead of 8.
+
+**It gives up real gains.** Seeds from 7301 that passed with the rules on all uplinks, and now: `real-show` 20 and 14 of 20, `real-show-global` 6 and 1 of 6, `bufferbloat` 3 and 0 of 4.
+`shared-uplink` also missed fewer frames on three of those seeds, unlike on the three above. To get that variant, remove the calls of `is_noisy`; it is the better one once the freeze of `gallery` is understood.
 
 ## Random loss on an idle downlink
 
