@@ -116,3 +116,33 @@ between attempts, and the daemon's 1 s. Both now run `ReconnectPolicy`. Seeds 41
 | Retries carry no idempotency key | 1 (recovery) |
 | The pacer runs 10% too fast | 0. Repeated with the 1 s window that also limits the rate: no host exceeded its limit in any second |
 | The pacer and that window both allow 10% more | 0, although 19 seeds exceeded the limit by up to 4%: admission keeps saturation too short to fill the 100 ms bucket of the P6 check. The campaign now also gates `max_uplink_utilization` at 1 |
+
+## 10,000 fresh schedules before 0.3.0
+
+Of the seeds from 9100000, 29 failed. The build was that of "Probe gently beside a broadcast", before the last changes to the
+estimators. Only the P2 and P6 failures were traced.
+
+| First violation | Schedules | Worst |
+|---|---|---|
+| Gate: a freeze over 2 s | 9 | 4.5 s, with no decodable picture for 9.5 s (9105940) |
+| Gate: a protected freeze over 500 ms | 8 | 1.75 s (9100403) |
+| Recovery: a freeze | 5 | 2.4 s (9103913) |
+| Recovery: the uplink estimate | 1 | Half of the limit, 8 s after the last fault (9109264) |
+| P3 | 3 | 3.0 s (9104876) |
+| P5 | 1 | 2.12 s (9105734) |
+| P2 | 1 | Four frames of 521 to 525 ms (9104455) |
+| P6 | 1 | 117 ms of traffic beyond the limit (9101703) |
+
+**P2, seed 9104455: in the product, and open.** The publisher's uplink fell to 81 kbps, and 60 ms later its clock stepped forward by 445 ms.
+After a step, a link takes the shortest transit time since then for an empty queue, but every packet now waited at the router. The relay node
+computed ages that were 148 ms too low for at least 450 ms, and three subscribers inherited the error. Without the step, the seed passes.
+This is the limit of seeds 201 and 296. Their allowance of 100 ms is the queue's length, and omits a packet's own serialization, up to 127 ms at this rate.
+The allowance was not raised. Counting the queueing delay from before a step as age is a possible fix that was not tried.
+
+**P6, seed 9101703: in the simulator.** A host had closed its director connection during a cut. When a `director_delay` ended, 284 messages of that
+connection arrived at once, and the simulator recorded about 40 kB of TCP acknowledgements for their 2.3 MB. A closed socket answers with a reset instead,
+and the pacer never saw those messages. Recording acknowledgements only for the current connection removes the violation.
+This does not explain the excess that one `gallery` run showed on real processes.
+
+Nearly all of the 2.3 MB were 266 renewals of up to 12 kB, sent while a cut-off publisher got an edit every 20 ms.
+Each renewal is sent whole. That cost is not fixed.
