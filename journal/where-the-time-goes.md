@@ -8,7 +8,8 @@ scripts/measure-show -- real-show --seed 7301
 scripts/measure-show --run-binary OLD_BINARY -- real-show --seed 7101
 ```
 
-There were two builds of 0.3.0. *Earlier* alternated with 0.2.2 (6d3465b). *Later* adds the gentler probes beside a broadcast and the faster plan after a cut, and alternated with the baseline (82fca8c).
+There were three builds of 0.3.0. *Earlier* alternated with 0.2.2 (6d3465b). *Later* adds the gentler probes beside a broadcast and the faster plan after a cut, and alternated with the baseline (82fca8c).
+*Final* uses those probes [only on noisy uplinks](one-estimator.md).
 No run was discarded. In some, the hypervisor withheld cores; \* marks a run whose group, of 2 to 5 minutes, waited over 300 core-seconds for it.
 The other groups waited under 6, except two of 0.2.2 with real codecs, at 87 and 121.
 
@@ -23,6 +24,9 @@ The other groups waited under 6, except two of 0.2.2 with real codecs, at 87 and
 | Audio p99.99, ms | 147; 156; 150 | 77; 77; 81 | 90; 72; 90 | 79; 86; 83 |
 | Broadcast's rate, %; **fails its gate of 99** | | 98.4; 98.6; 98.6 | 98.6; 98.5; 98.7 | 98.6; 98.6; 98.3 |
 | CPU s/Gbit | 7.8; 7.9; 7.7 | 16.5; 17.3; 16.9 | 16.6; 16.5; 17.8 | 19.2; 16.1; 17.0 |
+
+The final build, untraced, with seeds 7411 to 7413, missed no frame either. It had a first picture p99 of 242, 202 and 231 ms, a video p99 of 115, 116 and 109 ms,
+an audio p99.99 of 81, 71 and 77 ms, and a broadcast at 98.7, 98.6 and 98.8%.
 
 The process engine models the broadcast in its proxy, so a host's interface counters never show it, as with a broadcast from another machine; see [one estimator](one-estimator.md).
 A host takes 0.1 cores, as in 0.2.2. A gigabit costs twice as much because that time delivers smaller frames.
@@ -80,20 +84,27 @@ after a slow job in the stage, and keyframes also wait for their own other copie
 
 ## Other scenarios
 
-Simulator, later build, seeds from 7301, which nothing was tuned on. Cells give the median and the worst seed.
+Simulator, final build, seeds from 7301, which nothing was tuned on. Cells give the median and the worst seed.
 
-| Scenario | Seeds that pass | Missed frames | Decodable freeze, ms | Video p99, ms | Failed gates |
-|---|---|---|---|---|---|
-| `real-show` | 20 of 20 | 0 | 0 | 107 (112) | |
-| `real-show-global` | 6 of 6 | 2 (16) | 533 (533) | 186 (189) | |
-| `peering-failure` | 4 of 4 | 598 (615) | 1,067 (1,100) | 121 (126) | |
-| `shared-uplink` | 3 of 3 | 69 (1,173) | 2,367 (10,400) | 206 (225) | None, as it allows shedding |
-| `uneven-uplinks` | 3 of 3 | 163 (248) | 2,333 (2,367) | 228 (232) | |
-| `bufferbloat` | 3 of 4 | 0 | 0 | 114 (118) | Broadcast 98.8% |
-| `regional-outage` | 3 of 6 | 92 (380) | 600 (700) | 121 (163) | The freeze |
-| `real-show-small` | 5 of 20 | 17 (40) | 467 (1,100) | 239 (299) | Broadcast down to 92% in 15; quality 89% in one |
-| `gallery` | 0 of 3 | 2,799 (2,985) | 2,433 (2,633) | 376 (377) | First picture 639 to 708 ms |
-| `real-show-wifi` | 0 of 4 | 194 (326) | 1,233 (1,467) | 242 (268) | Broadcast 86 to 89%; the freeze in three |
+| Scenario | Seeds that pass | With the later build | Missed frames | Decodable freeze, ms | Video p99, ms | Failed gates |
+|---|---|---|---|---|---|---|
+| `real-show` | 14 of 20 | 20 | 0 | 0 | 107 (112) | Broadcast down to 98.6% |
+| `real-show-global` | 1 of 6 | 6 | 5 (16) | 533 (533) | 187 (189) | Broadcast down to 96.8% |
+| `peering-failure` | 2 of 4 | 4 | 584 (602) | 1,067 (1,167) | 122 (124) | Broadcast down to 98.8% |
+| `shared-uplink`, which may shed | 2 of 3 | 3 | 2,568 (3,428) | 14,367 (15,200) | 257 (329) | Broadcast 98.0% |
+| `uneven-uplinks` | 3 of 3 | 3 | 163 (248) | 2,333 (2,367) | 228 (232) | |
+| `bufferbloat` | 0 of 4 | 3 | 0 | 0 | 114 (117) | Broadcast 96.3 to 98.8% |
+| `regional-outage` | 2 of 6 | 3 | 89 (1,575) | 500 (733) | 119 (169) | The freeze in two; broadcast in three |
+| `real-show-small` | 3 of 20 | 5 | 12 (38) | 467 (933) | 227 (282) | Broadcast down to 89% |
+| `gallery` | 0 of 3 | 0 | 2 (3,229) | 467 (1,833) | 263 (375) | First picture 658 to 1,207 ms; broadcast in one |
+| `real-show-wifi` | 0 of 4 | 0 | 138 (431) | 1,200 (1,433) | 246 (268) | Broadcast down to 78%; the freeze in three; shedding in one |
+
+On these seeds, the later build froze longer in `gallery` (up to 2.6 s) and less in `shared-uplink` (median 2.4 s). Seeds 7401 to 7408 confirmed neither difference:
+
+| | Later | Final |
+|---|---|---|
+| `gallery`: seeds that pass; freezes over 0.5 s | 3; 3.7 s | 2; 2.1 and 4.1 s |
+| `shared-uplink`: seeds that pass; median freeze; most shed subscriptions | 8; 12.7 s; 92 | 5; 12.7 s; 93 |
 
 The earlier build, on seeds from 7101, passed `real-show` in 16 of 20, `real-show-global` in 3 of 6 and `regional-outage` in 1 of 6. The first two missed no frame or at most 3, but their
 broadcasts fell just below 99%. The last froze for up to 1,233 ms.
@@ -144,16 +155,16 @@ Stages that lack CPU time would explain the small pictures.
 
 `scripts/measure-waits --repeats 3`, once for each build, in median ms with 4 and 100 hosts. The script had hung since it added a second `?` to a URL.
 
-| | 0.2.2 | Later\* |
-|---|---|---|
-| `manifest take` | 9; 19 | 13; 101 |
-| `manifest subscribe` | 11; 29 | 16; 54 |
-| `manifest export` | 7; 23 | 9; 285 |
-| `edit mask` | 12; 31 | 15; 15 |
-| `status` | 8; 27 | 8; 25 |
-| A host's start to its first frame | 99; 146 | 111; 185 |
+| | 0.2.2 | Later\* | Final |
+|---|---|---|---|
+| `manifest take` | 9; 19 | 13; 101 | 14; 122 |
+| `manifest subscribe` | 11; 29 | 16; 54 | 14; 53 |
+| `manifest export` | 7; 23 | 9; 285 | 10; 35 |
+| `edit mask` | 12; 31 | 15; 15 | 13; 17 |
+| `status` | 8; 27 | 8; 25 | 9; 29 |
+| A host's start to its first frame | 99; 146 | 111; 185 | 111; 163 |
 
-The take and the export of 100 hosts are slower. Neither was profiled.
+The export was the worst gap, and [is fixed](show-groups.md). A take of 100 hosts is still six times slower than in 0.2.2; it was not profiled.
 
 ## Limits, before encryption and the single estimator
 
