@@ -215,11 +215,13 @@ impl Estimator {
         now < self.decrease.latest_at + OVERLOAD_MEMORY
     }
 
-    /// Returns the rate of a broadcast on the same uplink, unless a limit leaves room for it.
-    pub fn get_broadcast_bps(&self) -> Option<f64> {
+    /// Returns the rate of a broadcast on the same uplink, if noise hides the short queues that
+    /// delay it and no limit leaves room for it.
+    pub fn get_noisy_broadcast_bps(&self) -> Option<f64> {
         let CrossTraffic { recent_bps, usual_bps } = self.cross_traffic;
         Some(recent_bps.max(usual_bps))
             .filter(|bps| *bps >= MIN_BROADCAST_BPS && self.limit_bps.is_infinite())
+            .filter(|_| self.monitor.is_noisy())
     }
 
     /// Evaluates the samples if they have reached a new bin. Returns the newest window if it has
@@ -284,7 +286,7 @@ impl Estimator {
         let has_probe_queued = was_probing
             && self.probe.is_none()
             && self.monitor.is_delayed
-            && (self.get_broadcast_bps().is_none() || self.was_recently_overloaded(now));
+            && (self.get_noisy_broadcast_bps().is_none() || self.was_recently_overloaded(now));
         (self.decrease.latest_at == now || has_probe_queued).then_some(short)
     }
 
@@ -331,7 +333,7 @@ impl Estimator {
         (self.ceiling_bps, self.overload) = (None, None);
         self.decrease.latest_at = MonotonicTime::MIN;
         self.monitor.restart_busy_period();
-        match self.get_broadcast_bps() {
+        match self.get_noisy_broadcast_bps() {
             Some(_) => self.end_probe(now, MIN_GAIN, OVERLOAD_MEMORY),
             None => self.end_probe(now, capacity_probe::MAX_GAIN, Duration::ZERO),
         }
@@ -347,7 +349,7 @@ impl Estimator {
         // A pause lowers the rate of a window that contains it, and nothing raises it by much.
         let mut capacity_bps = (self.compute_capacity_bps(&observation.busy))
             .max(UTILIZATION * self.compute_capacity_bps(&observation.short));
-        if observation.may_be_backlog && self.get_broadcast_bps().is_some() {
+        if observation.may_be_backlog && self.get_noisy_broadcast_bps().is_some() {
             capacity_bps = capacity_bps.max(MIN_BACKLOG_LOAD_SHARE * self.load_bps);
         }
         // The least of many measurements in one overload would be too low.

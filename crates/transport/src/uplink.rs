@@ -140,8 +140,12 @@ impl Uplink {
         };
         let weight = interval.div_duration_f64(period).min(1.0);
         let recent_bps = self.measure_other_bps(RECENT_PERIOD);
-        // A rise counts at once, or the estimate would keep what it took from a new broadcast.
-        let usual_bps = self.estimator.cross_traffic.usual_bps.max(other_bps);
+        let mut usual_bps = self.estimator.cross_traffic.usual_bps;
+        // Under a limit or with noise, an overload reveals a new broadcast late, so its rate must
+        // count at once. Otherwise the estimate follows that rate below.
+        if self.limit_bps.is_some() || self.estimator.monitor.is_noisy() {
+            usual_bps = usual_bps.max(other_bps);
+        }
         self.estimator.cross_traffic = match other_bps < MAX_BROADCAST_BPS {
             true => {
                 CrossTraffic { recent_bps, usual_bps: usual_bps + (other_bps - usual_bps) * weight }

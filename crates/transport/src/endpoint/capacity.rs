@@ -67,10 +67,12 @@ impl Endpoint {
         self.context.uplink.limit_bps.unwrap_or(self.confirmed_uplink_estimate_bps())
     }
 
-    /// Returns the delay of the queue that the traffic shares with a broadcast, or else zero.
+    /// Returns the delay of the queue that a noisy uplink shares with a broadcast, or else zero.
     pub fn get_broadcast_queue_delay(&self) -> Duration {
         let estimator = &self.context.uplink.estimator;
-        estimator.get_broadcast_bps().map_or(Duration::ZERO, |_| estimator.monitor.queue_delay)
+        estimator
+            .get_noisy_broadcast_bps()
+            .map_or(Duration::ZERO, |_| estimator.monitor.queue_delay)
     }
 
     /// Replaces the limit of the configuration.

@@ -113,7 +113,7 @@ impl Estimator {
         {
             rate_bps = rate_bps.min(self.highest_bps);
         }
-        if let Some(broadcast_bps) = self.get_broadcast_bps() {
+        if let Some(broadcast_bps) = self.get_noisy_broadcast_bps() {
             // Stalls cluster, and a probe would add its padding to their backlog.
             if observation.may_be_backlog && self.ceiling_bps.is_some() {
                 return None;
@@ -272,7 +272,8 @@ impl Estimator {
         (self.ceiling_bps, self.decrease.is_verified) = (Some(capacity_bps), true);
         let padding_share = (probe.rate_bps - self.load_bps).max(0.0) / self.estimate_bps;
         // Noise alone leaves room for `MIN_GAIN`, and each further probe would delay a broadcast.
-        let min_gain = MIN_GAIN * if self.get_broadcast_bps().is_some() { MIN_GAIN } else { 1.0 };
+        let min_gain =
+            MIN_GAIN * if self.get_noisy_broadcast_bps().is_some() { MIN_GAIN } else { 1.0 };
         let interval = match capacity_bps > min_gain * self.estimate_bps {
             true => LONG_WINDOW,
             false => (now - probe.starts_at)

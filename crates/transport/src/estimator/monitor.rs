@@ -115,6 +115,11 @@ impl Monitor {
         }
     }
 
+    /// Returns whether the noise before the current queue exceeded that of a wired uplink.
+    pub fn is_noisy(&self) -> bool {
+        self.earlier_allowance > DELAY_TARGET * 3 / 2
+    }
+
     pub fn restart_busy_period(&mut self) {
         self.busy_since = self.horizon;
     }

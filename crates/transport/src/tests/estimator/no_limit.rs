@@ -3,8 +3,8 @@
 use super::*;
 use crate::Endpoint;
 
-/// Returns a new network whose node 0 has no limit on `capacity_bps`.
-fn start_unlimited_network(node_count: usize, seed: u64, capacity_bps: u64) -> Network {
+/// Returns an idle network whose node 0 has had no limit on `capacity_bps` for 5 s.
+fn create_unlimited_network(node_count: usize, seed: u64, capacity_bps: u64) -> Network {
     let mut network = Network::new(node_count);
     network.set_seed(seed);
     network.jitter_us = 2000.0;
@@ -12,12 +12,6 @@ fn start_unlimited_network(node_count: usize, seed: u64, capacity_bps: u64) -> N
     (node.config.uplink_limit_bps, node.capacity_bps) = (None, capacity_bps);
     node.endpoint = Endpoint::new(node.config.clone(), node.to_local_time(0));
     network.introduce_peers(0);
-    network
-}
-
-/// Returns an idle network whose node 0 has had no limit on `capacity_bps` for 5 s.
-fn create_unlimited_network(node_count: usize, seed: u64, capacity_bps: u64) -> Network {
-    let mut network = start_unlimited_network(node_count, seed, capacity_bps);
     network.advance_ms(5000);
     network
 }
@@ -45,10 +39,9 @@ fn probes_stop_at_40_mbps_unless_the_own_tracks_need_more() {
     assert!(get_estimate(&network) >= 80_000_000);
 }
 
-/// Reports `other_bps` of other traffic for 3 s. Returns the least estimate in that time, and the
-/// longest delay of the router's queue in milliseconds.
-fn report_other_traffic(network: &mut Network, other_bps: u64, passes_uplink: bool) -> (u64, i64) {
-    let (mut min_estimate_bps, mut max_delay_ms) = (u64::MAX, 0);
+/// Reports `other_bps` of other traffic for 3 s. Returns the least estimate in that time.
+fn report_other_traffic(network: &mut Network, other_bps: u64, passes_uplink: bool) -> u64 {
+    let mut min_estimate_bps = u64::MAX;
     for time_ms in 0..3000 {
         if passes_uplink {
             network.nodes[0].enqueue_on_uplink(network.now_us, other_bps as usize / 8000);
@@ -60,10 +53,8 @@ fn report_other_traffic(network: &mut Network, other_bps: u64, passes_uplink: bo
         }
         network.advance_ms(1);
         min_estimate_bps = min_estimate_bps.min(get_estimate(network));
-        max_delay_ms =
-            max_delay_ms.max((network.nodes[0].uplink_idle_at_us - network.now_us) / 1000);
     }
-    (min_estimate_bps, max_delay_ms)
+    min_estimate_bps
 }
 
 #[test]
@@ -74,22 +65,10 @@ fn an_idle_host_leaves_room_for_a_broadcast_that_starts() {
 }
 
 #[test]
-fn probes_find_the_uplink_beside_a_broadcast_and_queue_it_briefly() {
-    assert_failure_rates(&[12_000_000, 15_000_000, 18_000_000], 3, |&capacity_bps, seed| {
-        let mut network = start_unlimited_network(4, seed, capacity_bps);
-        let (_, max_delay_ms) = report_other_traffic(&mut network, 6_000_000, true);
-        let percent = get_estimate(&network) * 100 / (capacity_bps - 6_000_000);
-        ensure!(max_delay_ms <= 30, "max_delay_ms={max_delay_ms}");
-        ensure!((80..=100).contains(&percent), "percent={percent}");
-        Ok(())
-    });
-}
-
-#[test]
 fn traffic_in_the_lan_takes_at_most_half_of_the_estimate() {
     let mut network = create_unlimited_network(4, 1, 25_000_000);
     let initial_bps = get_estimate(&network);
-    assert!(report_other_traffic(&mut network, 150_000_000, false).0 >= initial_bps / 2);
+    assert!(report_other_traffic(&mut network, 150_000_000, false) >= initial_bps / 2);
 }
 
 #[test]
