@@ -141,7 +141,8 @@ The allowance was not raised. Counting the queueing delay from before a step as 
 
 **P6, seed 9101703: in the simulator.** A host had closed its director connection during a cut. When a `director_delay` ended, 284 messages of that
 connection arrived at once, and the simulator recorded about 40 kB of TCP acknowledgements for their 2.3 MB. A closed socket answers with a reset instead,
-and the pacer never saw those messages. Recording acknowledgements only for the current connection removes the violation.
+and the pacer never saw those messages. Recording acknowledgements only for the current connection removes the violation. That change is not applied,
+because it alters what a fault test counts and has had no independent check.
 This does not explain the excess that one `gallery` run showed on real processes.
 
 Nearly all of the 2.3 MB were 266 renewals of up to 12 kB, sent while a cut-off publisher got an edit every 20 ms.
