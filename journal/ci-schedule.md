@@ -63,3 +63,8 @@ The known-issue scenarios alone bound the second part, at 597 CPU-s.
 
 That run found a race in the lab. An emulated power loss logged its line through the background thread, and stopped the process at once, so all three replicas could lose the line that
 the test requires. It is now written directly.
+
+## The release
+
+In a fresh clone on 32 idle cores, with the test tools installed and the crates downloaded, `.ci/run` passed 1,941 tests in 10 min 58 s: 200 s for the build, 153 s on virtual time, 195 s with real deadlines,
+and 105 s for the promise and partition checks, which run alone. Installing the tools took 42 s. Machines of the same size have taken 25 minutes.

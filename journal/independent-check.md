@@ -548,6 +548,8 @@ and changes resumed within 1.3 s. A pool machine was a parent in 3,238 of 3,916 
 A first run of seed 8 started a pool machine twice, and gave no result. Seed 3 also had one audible packet in a break, on the output of a host that had just resumed. That host had received no frame then,
 so it is probably the decoder's overlap with the audio from before the pause.
 
+**On the released code.** Seeds 16 and 41 of the show, with 37 faults and 232,968 frames, and six pauses of a replica, found no violation in the release build with all fixes.
+
 ### Reproductions of earlier bugs
 
 141 scripts from earlier independent tests reproduce the bugs of 0.2.2 and before. They ran before these fixes, with the upgrade steps `--key-file`, `?format=opaque` and `confirm-restore`.
