@@ -25,7 +25,8 @@ impl RulesVersion {
     pub const V5: Self = Self(5);
     /// Release 0.3.0.
     pub const V6: Self = Self(6);
-    pub const CURRENT: Self = Self::V6;
+    pub const V7: Self = Self(7);
+    pub const CURRENT: Self = Self::V7;
 }
 
 impl Default for RulesVersion {

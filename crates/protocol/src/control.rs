@@ -30,8 +30,8 @@ use crate::route::Route;
 use crate::time::{MonotonicTime, SessionTimestamp};
 
 /// The path contains the version of this protocol.
-pub const CONTROL_PATH: &str = "/v6/control";
-pub const CONTROL_VERSION: u32 = 6;
+pub const CONTROL_PATH: &str = "/v7/control";
+pub const CONTROL_VERSION: u32 = 7;
 /// In the response to a control connection, if the replica has a leader and has caught up, and
 /// some replica is at another site. The host then looks for the nearest.
 pub const SEVERAL_SITES_HEADER: &str = "trackmesh-several-sites";

@@ -8,7 +8,7 @@ use trackmesh_protocol::ids::HostId;
 use crate::DatagramError;
 use crate::path::{TUNNEL_HEADER_BYTES, decode_tunnel_address};
 
-pub const WIRE_VERSION: u8 = 7;
+pub const WIRE_VERSION: u8 = 8;
 /// The UDP payload that fits MTU 1,280 over IPv6.
 pub const MAX_DATAGRAM_BYTES: usize = 1232;
 pub const MAX_IP_PACKET_BYTES: usize = 1280;
