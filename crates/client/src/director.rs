@@ -206,11 +206,12 @@ impl DirectorClient {
         self.get_json(&["sessions", session, "edits", &id.to_string()]).await
     }
 
-    /// States that no replaced or removed process of `host` runs.
+    /// States that no replaced or removed process of `host` runs. A retry covers no later replacement.
     pub async fn confirm_stopped(&self, session: &str, host: &str) -> Result<()> {
+        let SessionSummary { revision, .. } = self.get_json(&["sessions", session]).await?;
         let (path, body) = (
             ["sessions", session, "stop-confirmations"],
-            StopConfirmation { host: host.to_owned() },
+            StopConfirmation { host: host.to_owned(), revision: Some(revision) },
         );
         self.send_request(Method::POST, &path, |request| request.json(&body), async |_| Ok(()))
             .await

@@ -77,6 +77,10 @@ pub enum Action {
     ConfirmStopped {
         session: String,
         host: String,
+        /// See `StopConfirmation::revision`.
+        // The wire form can omit only the last field.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        revision: Option<u64>,
     },
     /// An administrator states that the suspended credentials are valid, and that no process runs
     /// whose join a restore or rollback has lost, unless it reaches the replicas.
@@ -185,7 +189,8 @@ pub enum Action {
 
 impl Action {
     /// Returns whether the action also updates those that were in
-    /// [`crate::DirectorState::list_witness_sessions`].
+    /// [`crate::DirectorState::list_witness_sessions`] or
+    /// [`crate::DirectorState::list_monitored_sessions`].
     pub fn revokes_tokens(&self) -> bool {
         match self {
             Self::ApplyOnce { action, .. } => action.revokes_tokens(),

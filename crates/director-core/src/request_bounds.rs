@@ -25,7 +25,7 @@ impl Action {
             }
             Self::CreateInvitation { session, host, .. }
             | Self::RevokeInvitation { session, host }
-            | Self::ConfirmStopped { session, host } => {
+            | Self::ConfirmStopped { session, host, .. } => {
                 validate_spelling_length("session", session)?;
                 validate_spelling_length("host", host)
             }

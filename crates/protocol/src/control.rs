@@ -10,13 +10,14 @@
 //! Every version keeps the first two fields of `Hello`, and `Rejected(Unavailable)`. With those a
 //! replica tells a host of another version so.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::edit::{AppliedEdit, Edit, Verdict};
+use crate::edit::{AppliedEdit, Edit, EditOperation, Verdict};
 use crate::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
 use crate::incident::IncidentUpdate;
 use crate::keys::{PublicKey, Secret};
@@ -155,6 +156,30 @@ impl RetainedEdits {
     pub fn matches_kind(&self, kind: TrackKind) -> bool {
         self.edits.first().is_none_or(|edit| edit.operation.validate_for_track("", kind).is_ok())
     }
+}
+
+/// Prefers the edits that hide media, and among those the newest, which a backup is likeliest to lack.
+pub fn select_retained_edits<'a>(
+    mut edits: Vec<(&'a str, Edit)>,
+    lost_tracks: &'a BTreeMap<String, RetainedEdits>,
+) -> BTreeMap<String, RetainedEdits> {
+    let mut tracks = BTreeMap::new();
+    for (name, lost) in lost_tracks {
+        edits.extend(lost.edits.iter().map(|edit| (name.as_str(), *edit)));
+        tracks.insert(name.clone(), RetainedEdits { edits: Vec::new(), omitted: lost.omitted });
+    }
+    let is_gain = |edit: &Edit| matches!(edit.operation, EditOperation::Gain { .. });
+    edits.sort_by_key(|(_, edit)| (is_gain(edit), Reverse(edit.id)));
+    for (index, (name, edit)) in edits.into_iter().enumerate() {
+        let track = tracks.entry(name.to_owned()).or_default();
+        if index < MAX_RETAINED_EDITS {
+            track.edits.push(edit);
+        } else if let Some(target) = edit.verdict.effective_target().filter(|_| !is_gain(&edit)) {
+            let (max_id, min_target) = track.omitted.get_or_insert((edit.id, target));
+            (*max_id, *min_target) = (edit.id.max(*max_id), target.min(*min_target));
+        }
+    }
+    tracks
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -105,41 +105,46 @@ pub async fn run_edit_command(
 ) -> anyhow::Result<ExitCode> {
     let Connection { client, output, .. } = connection;
     let session = &connection.resolve_session().await?;
-    let (TrackArguments { track, target }, operation) = match arguments
-        .command
-        .unwrap_or(EditCommand::List)
-    {
-        EditCommand::List => {
-            return output.print_result(&client.list_edits(session).await?, format_edits);
-        }
-        EditCommand::Show { id } => {
-            return print_verdict(*output, &client.get_edit(session, EditId(id)).await?);
-        }
-        EditCommand::ConfirmStopped { host } => {
-            client.confirm_stopped(session, &host).await?;
-            return output.print_result(&StopConfirmation { host }, |confirmation| {
-                format!("Recorded that the earlier processes of {} have stopped", confirmation.host)
-            });
-        }
-        EditCommand::ConfirmInput { track } => {
-            let request = vec![Operation::ConfirmInput { track: track.clone() }].into();
-            let response = client.submit_change(session, &request).await?;
-            return output.print_result(&response, |_| format!("Confirmed the input of {track}"));
-        }
-        EditCommand::Mask(RegionArguments { track, x, y, width, height }) => {
-            (track, EditOperation::Mask(Region { x, y, width, height }))
-        }
-        EditCommand::Crop(RegionArguments { track, x, y, width, height }) => {
-            (track, EditOperation::Crop(Region { x, y, width, height }))
-        }
-        EditCommand::Blank(track) => (track, EditOperation::Blank),
-        EditCommand::Mute(track) => (track, EditOperation::Mute),
-        EditCommand::Gain { track, gain_db } => (track, EditOperation::Gain { gain_db }),
-        EditCommand::Clear { id, target } => {
-            let EditView { id, track, .. } = client.get_edit(session, EditId(id)).await?;
-            (TrackArguments { track, target }, EditOperation::Clear { edit_id: id })
-        }
-    };
+    let (TrackArguments { track, target }, operation) =
+        match arguments.command.unwrap_or(EditCommand::List) {
+            EditCommand::List => {
+                return output.print_result(&client.list_edits(session).await?, format_edits);
+            }
+            EditCommand::Show { id } => {
+                return print_verdict(*output, &client.get_edit(session, EditId(id)).await?);
+            }
+            EditCommand::ConfirmStopped { host } => {
+                client.confirm_stopped(session, &host).await?;
+                return output.print_result(
+                    &StopConfirmation { host, revision: None },
+                    |confirmation| {
+                        format!(
+                            "Recorded that the earlier processes of {} have stopped",
+                            confirmation.host
+                        )
+                    },
+                );
+            }
+            EditCommand::ConfirmInput { track } => {
+                let request = vec![Operation::ConfirmInput { track: track.clone() }].into();
+                let response = client.submit_change(session, &request).await?;
+                return output
+                    .print_result(&response, |_| format!("Confirmed the input of {track}"));
+            }
+            EditCommand::Mask(RegionArguments { track, x, y, width, height }) => {
+                (track, EditOperation::Mask(Region { x, y, width, height }))
+            }
+            EditCommand::Crop(RegionArguments { track, x, y, width, height }) => {
+                (track, EditOperation::Crop(Region { x, y, width, height }))
+            }
+            EditCommand::Blank(track) => (track, EditOperation::Blank),
+            EditCommand::Mute(track) => (track, EditOperation::Mute),
+            EditCommand::Gain { track, gain_db } => (track, EditOperation::Gain { gain_db }),
+            EditCommand::Clear { id, target } => {
+                let EditView { id, track, .. } = client.get_edit(session, EditId(id)).await?;
+                (TrackArguments { track, target }, EditOperation::Clear { edit_id: id })
+            }
+        };
     let request = EditRequest {
         track,
         target_timestamp_us: target.timestamp_us.map(SessionTimestamp),

@@ -211,7 +211,7 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
             let new_group = NewGroup::from(new_group);
             let mut backup: Backup<DirectorState> = read_backup_file(&backup_file)?;
             if let Some(path) = &latest_backup_file {
-                replace_credentials(&mut backup, path)
+                merge_latest_backup(&mut backup, path)
                     .with_context(|| format!("cannot use latest_backup_file={path:?}"))?;
             }
             backup.state.mark_restored();
@@ -267,13 +267,13 @@ async fn run_operator_command(command: DirectorCommand) -> anyhow::Result<ExitCo
     Ok(ExitCode::SUCCESS)
 }
 
-fn replace_credentials(backup: &mut Backup<DirectorState>, path: &Path) -> anyhow::Result<()> {
+fn merge_latest_backup(backup: &mut Backup<DirectorState>, path: &Path) -> anyhow::Result<()> {
     let latest: Backup<DirectorState> = read_backup_file(path)?;
     anyhow::ensure!(
         latest.tls.compute_pin()? == backup.tls.compute_pin()?,
         "it belongs to another group than backup_file"
     );
-    Ok(backup.state.replace_credentials(&latest.state)?)
+    Ok(backup.state.merge_latest_backup(&latest.state)?)
 }
 
 fn print_new_group(new_group: &NewGroup) {

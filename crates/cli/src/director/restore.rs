@@ -11,7 +11,7 @@ use trackmesh_support::read_text_file;
 const CHECKLIST: &str = "\
 Everything after the restored state is lost. Before you confirm:
 - Revoke the tokens and invitations above that had been revoked since.
-- Repeat each lost blank, mute, mask, crop and break. A host that restarts no longer has it.
+- Repeat each blank, mute, mask, crop and break that no latest backup had. A host that restarts forgets it.
 - Stop each host process that has started since and cannot reach these directors.";
 
 /// Fails if a confirmation is due and `is_confirmed` is false.

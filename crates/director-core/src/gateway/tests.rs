@@ -1,6 +1,7 @@
 mod epochs;
 mod off_air;
 mod proxy;
+mod restores;
 
 use serde_json::json;
 use trackmesh_protocol::codec::{decode, encode_stored};

@@ -15,7 +15,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::{ChangeRecord, DirectorState, MemberStatus, Quirk, Session};
-use crate::{CheckpointSigner, RulesVersion};
+use crate::{CheckpointSigner, CommandError, RulesVersion};
 
 /// The author of the history entry that starts an epoch, and of the edits that hosts retained.
 pub(super) const EPOCH_AUTHOR: &str = "restore";
@@ -57,6 +57,9 @@ pub(super) struct RecoveryState {
     /// The greatest manifest version with which a host of an earlier epoch has joined.
     #[serde(default)]
     pub reported_version: u64,
+    /// What each host had off air in the latest backup, until the restored group starts.
+    #[serde(default)]
+    pub latest_backup: OrdMap<HostId, RetainedState>,
 }
 
 impl DirectorState {
@@ -88,6 +91,7 @@ impl DirectorState {
         }
         if is_restored && !rules_version.has_quirk(Quirk::AssumedProcesses) {
             self.suspend_credentials();
+            self.reinstate_latest_backup();
         }
     }
 }
@@ -171,13 +175,17 @@ impl Session {
     }
 
     /// Call it before `host` joins again, so that nothing goes backward for it.
-    pub(super) fn merge_retained_state(&mut self, host: HostId, retained: &RetainedState) {
+    pub(super) fn merge_retained_state(
+        &mut self,
+        host: HostId,
+        retained: &RetainedState,
+    ) -> Result<(), CommandError> {
         let checkpoint = &retained.checkpoint;
         if self.is_behind_host(host, checkpoint, false) {
             self.start_epoch_after(checkpoint);
         }
         if !self.is_of_earlier_epoch(checkpoint) {
-            return;
+            return Ok(());
         }
         if checkpoint.get_latest_timestamp() > self.recovery.skipped_at {
             self.skip_counters(self.updated_at);
@@ -186,21 +194,30 @@ impl Session {
         if retained.has_running_predecessor && self.has_quirk(Quirk::AssumedProcesses) {
             self.record_predecessor(host, checkpoint.incarnation);
         }
+        self.reinstate_retained_state(host, retained)
+    }
+
+    /// Hides what `retained` has off air or private. Fails if the manifest cannot express that.
+    pub(super) fn reinstate_retained_state(
+        &mut self,
+        host: HostId,
+        retained: &RetainedState,
+    ) -> Result<(), CommandError> {
         self.recovery.retained_edits.entry(host).or_default().extend(retained.tracks.clone());
         self.reinstate_cleared_edits(host, retained);
         self.reinstate_edits();
         self.copy_edits_of_lost_tracks(host, retained);
-        self.refuse_missed_edits(host, checkpoint);
+        self.refuse_missed_edits(host, &retained.checkpoint);
         if retained.is_private && !self.manifest.hosts[&host].private {
             let host = self.manifest.hosts[&host].name.clone();
             let update =
                 Operation::UpdateHost { host, role: None, private: Some(true), uplink_bps: None };
-            self.change_manifest(EPOCH_AUTHOR, &[update].into(), None)
-                .expect("any host may be private");
+            self.change_manifest(EPOCH_AUTHOR, &[update].into(), None)?;
         }
         if !self.has_quirk(Quirk::UnreportedBreaks) {
-            self.reinstate_off_air_state(host, retained);
+            self.reinstate_off_air_state(host, retained)?;
         }
+        Ok(())
     }
 
     /// Refuses the pending edits that `publisher` had not received by their targets. The epoch has

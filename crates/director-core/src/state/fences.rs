@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{FenceConfirmation, FinalTimestamps, InstanceId};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -309,13 +310,20 @@ impl Session {
         let names = exposures
             .filter(|exposure| exposure.witness.is_none_or(|id| !witnesses.contains(&id)))
             .map(|exposure| exposure.name.to_string());
-        Vec::from_iter(BTreeSet::from_iter(names))
+        let mut names = BTreeSet::from_iter(names);
+        // The lost commands may have admitted any performer and subscribed it to the track.
+        if self.is_restore_unconfirmed && !self.has_quirk(Quirk::UnlistedLostSubscribers) {
+            let hosts = self.manifest.hosts.values();
+            let performers = hosts.filter(|host| host.role == HostRole::Performer);
+            names.extend(performers.map(|host| host.name.clone()));
+        }
+        Vec::from_iter(names)
     }
 
     /// Returns those of the edit's exposed hosts that may deliver further frames without it.
     pub fn list_unconfirmed_hosts(&self, record: &EditRecord) -> Vec<String> {
-        if record.exposed_hosts.is_empty() {
-            return Vec::new();
+        if record.exposed_hosts.is_empty() || self.is_restore_unconfirmed {
+            return record.exposed_hosts.clone();
         }
         let first_excluded = Incarnation(record.edit.incarnation.0.saturating_add(1));
         let exposures = self.list_exposures(record.publisher, first_excluded, UNBOUNDED);
@@ -606,7 +614,12 @@ impl Session {
     }
 
     /// Records the crew's statement that no replaced or removed process of the host `name` runs.
-    pub(super) fn confirm_stopped_processes(&mut self, name: &str) -> CommandResult {
+    /// It does not cover a process that was still joined at `revision`.
+    pub(super) fn confirm_stopped_processes(
+        &mut self,
+        name: &str,
+        revision: Option<u64>,
+    ) -> CommandResult {
         let (fences, folded_name) = (self.get_fences(), fold_name(name));
         let earlier_processes = self.earlier_processes.clone();
         let processes = fences
@@ -618,6 +631,9 @@ impl Session {
         ended.retain(|process| fold_name(&process.name) == folded_name);
         if ended.is_empty() && self.manifest.find_host(name).is_none() {
             return Err(CommandError::not_found("host", name));
+        }
+        for fence in fences.iter().filter(|fence| revision.is_some_and(|it| fence.revision > it)) {
+            ended.remove(&fence.process);
         }
         self.stop_processes(|process| ended.contains(process), None);
         Ok(Response::Done)

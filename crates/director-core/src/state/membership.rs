@@ -130,6 +130,9 @@ pub(super) struct StoredInvitation {
     /// See `Session::get_other_release`.
     #[serde(default)]
     pub other_release: Option<String>,
+    /// For a monitor, the stored token that invited it.
+    #[serde(default)]
+    pub issuer: Option<SecretHash>,
 }
 
 impl Session {
@@ -186,6 +189,7 @@ impl Session {
         host_name: &str,
         hash: SecretHash,
         expires_at: SessionTimestamp,
+        token_hash: Option<SecretHash>,
     ) -> CommandResult {
         let host = self.resolve_host(host_name)?;
         if expires_at <= self.updated_at {
@@ -193,6 +197,11 @@ impl Session {
             return Err(InvalidValue::new("expires_at_us", expires_at.0, reason).into());
         }
         self.replace_invitation(host, hash, expires_at);
+        if self.manifest.is_monitor(host) && !self.has_quirk(Quirk::UnboundMonitors) {
+            Arc::make_mut(&mut self.invitations)
+                .entry(host)
+                .and_modify(|invitation| invitation.issuer = token_hash);
+        }
         Ok(Response::Done)
     }
 
@@ -204,7 +213,13 @@ impl Session {
     ) {
         self.set_member_status(host, MemberStatus::Revoked);
         self.record_new_invitation(host);
-        let invitation = StoredInvitation { hash, expires_at, bound_to: None, other_release: None };
+        let invitation = StoredInvitation {
+            hash,
+            expires_at,
+            bound_to: None,
+            other_release: None,
+            issuer: None,
+        };
         if Arc::make_mut(&mut self.invitations).insert(host, invitation).is_some() {
             self.announce_revocation();
         }
@@ -239,7 +254,11 @@ impl Session {
             return Err(Rejection::Superseded(member.peer.incarnation).into());
         }
         if let Some(retained) = retained {
-            self.merge_retained_state(host, retained);
+            self.merge_retained_state(host, retained).map_err(|error| {
+                Rejection::Unauthorized(format!(
+                    "the restored manifest cannot keep this host private and off air: {error}"
+                ))
+            })?;
         }
         let previous = self.members.get(&host);
         join_nonces.push(nonce);

@@ -14,8 +14,10 @@ mod epoch;
 mod fences;
 mod idempotency;
 mod incident_log;
+mod latest_backup;
 mod membership;
 mod migration;
+mod monitors;
 mod other_releases;
 mod packed_operations;
 mod pool;
@@ -161,7 +163,7 @@ impl DirectorState {
             Action::CreateInvitation { session, host, hash, expires_at } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
                     let host = session.spell_name(Session::spell_host, host);
-                    session.create_invitation(&host, *hash, *expires_at)
+                    session.create_invitation(&host, *hash, *expires_at, command.token_hash)
                 })
             }
             Action::RevokeInvitation { session, host } => {
@@ -169,10 +171,10 @@ impl DirectorState {
                     session.revoke_invitation(&session.spell_name(Session::spell_host, host))
                 })
             }
-            Action::ConfirmStopped { session, host } => {
+            Action::ConfirmStopped { session, host, revision } => {
                 self.update_session(command, self.resolve_session(session)?, |session| {
-                    session
-                        .confirm_stopped_processes(&session.spell_name(Session::spell_host, host))
+                    let host = session.spell_name(Session::spell_host, host);
+                    session.confirm_stopped_processes(&host, *revision)
                 })
             }
             Action::ApplyOnce { idempotency_key, request_hash, nonce, action } => {
@@ -349,6 +351,7 @@ impl DirectorState {
         }
         self.announce_token_revocation(command);
         self.remove_revoked_relays(command);
+        self.remove_revoked_monitors(command);
         Ok((Response::Done, None))
     }
 

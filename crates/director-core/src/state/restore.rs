@@ -12,7 +12,6 @@ use trackmesh_protocol::control::{Checkpoint, Rejection, RetainedState, SessionU
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::time::SessionTimestamp;
-use trackmesh_protocol::validation::InvalidValue;
 
 use super::{Audience, CrewToken, DirectorState, Outcome, Quirk, Session, SessionId};
 use crate::{Command, CommandError, HostCredentials, Response, RulesVersion};
@@ -143,35 +142,6 @@ impl DirectorState {
         }
         let rejection = self.check_invitation(&credentials.invitation_hash).err()?;
         Some(Err(CommandError::JoinRejected(rejection)))
-    }
-
-    /// Replaces the tokens and invitations of this backup by those of `later`, a state of the same
-    /// group. A session or host that only one of the two states has keeps none.
-    pub fn replace_credentials(&mut self, later: &Self) -> Result<(), InvalidValue> {
-        if later.clock_floor < self.clock_floor {
-            let reason = format!("precedes that of the backup, {}", self.clock_floor);
-            return Err(InvalidValue::new("timestamp_us", later.clock_floor.0, reason));
-        }
-        (self.clock_floor, self.tokens) = (later.clock_floor, later.tokens.clone());
-        let backup = self.clone();
-        // A session that was created again under the same name is another one.
-        let find_later_session = |session: &Session| {
-            later.get_session(session.id).filter(|other| other.created_at == session.created_at)
-        };
-        self.remove_tokens(|token| {
-            token.role.get_session().is_some_and(|name| {
-                backup.find_session(name).and_then(|session| find_later_session(session)).is_none()
-            })
-        });
-        for (id, session) in &backup.sessions {
-            let invitations = session.manifest.hosts.iter().filter_map(|(host_id, host)| {
-                let later_session = find_later_session(session)?;
-                let later_id = later_session.manifest.find_host(&host.name)?;
-                Some((*host_id, later_session.invitations.get(&later_id)?.clone()))
-            });
-            Arc::make_mut(&mut self.sessions[id]).invitations = Arc::new(invitations.collect());
-        }
-        Ok(())
     }
 }
 

@@ -12,6 +12,7 @@ use trackmesh_protocol::operation::Operation;
 
 use super::Session;
 use super::epoch::EPOCH_AUTHOR;
+use crate::CommandError;
 
 /// What the crew has explicitly put on air in the changes that a host has not applied.
 #[derive(Default)]
@@ -24,20 +25,24 @@ struct ReturnsToAir {
 
 impl Session {
     /// Call it before `host` of an earlier epoch joins, so that its first snapshot has the result.
-    pub(super) fn reinstate_off_air_state(&mut self, host: HostId, retained: &RetainedState) {
+    pub(super) fn reinstate_off_air_state(
+        &mut self,
+        host: HostId,
+        retained: &RetainedState,
+    ) -> Result<(), CommandError> {
         let version = retained.checkpoint.manifest_version;
         let is_latest_report = version > self.recovery.reported_version;
         self.recovery.reported_version = version.max(self.recovery.reported_version);
         if retained.off_air.is_empty() {
-            return;
+            return Ok(());
         }
         let returns = self.collect_returns_to_air(&retained.checkpoint);
         let mut operations = self.list_lost_breaks(host, retained, &returns, is_latest_report);
         operations.extend(self.list_lost_monitor_subscriptions(host, retained, &returns));
         for operations in operations.chunks(MAX_OPERATIONS_PER_CHANGE) {
-            self.change_manifest(EPOCH_AUTHOR, &operations.into(), None)
-                .expect("the operations name only performers and subscriptions of the manifest");
+            self.change_manifest(EPOCH_AUTHOR, &operations.into(), None)?;
         }
+        Ok(())
     }
 
     /// Omits a change that the history has evicted, so the crew must repeat that one.

@@ -83,10 +83,16 @@ pub(super) async fn confirm_stopped(
     State(api): State<ApiState>,
     CrewAccess(access): CrewAccess,
     key: IdempotencyKey,
-    ApiJson(StopConfirmation { host }): ApiJson<StopConfirmation>,
+    ApiJson(StopConfirmation { host, revision }): ApiJson<StopConfirmation>,
 ) -> Result<StatusCode, Problem> {
-    let action = Action::ConfirmStopped { session: access.session, host };
-    key.submit_action(&api, &access.caller, action).await?;
+    let build_action = |revision| Action::ConfirmStopped {
+        session: access.session.clone(),
+        host: host.clone(),
+        revision,
+    };
+    // A command that is repeated with its key has read a later revision.
+    key.submit_spelled_action(&api, &access.caller, &build_action(None), build_action(revision))
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

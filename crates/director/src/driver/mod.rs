@@ -57,7 +57,9 @@ impl ReplicatedState for DirectorState {
     fn apply_command(&mut self, command: Command) -> (CommandResult, Vec<SessionId>) {
         let mut sessions = Vec::new();
         if command.action.revokes_tokens() {
-            sessions.extend(self.list_witness_sessions());
+            sessions.extend(self.list_witness_sessions().chain(self.list_monitored_sessions()));
+            sessions.sort_unstable();
+            sessions.dedup();
         }
         let (result, session) = DirectorState::apply_command(self, &command);
         sessions.retain(|id| result.is_ok() && Some(*id) != session);

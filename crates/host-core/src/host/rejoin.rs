@@ -1,13 +1,8 @@
 //! What a process keeps from an ended incarnation, so that nothing goes backward when it joins again.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trackmesh_protocol::control::{
-    DirectorMessage, MAX_RETAINED_EDITS, RetainedEdits, RetainedState,
-};
-use trackmesh_protocol::edit::{Edit, EditOperation};
+use trackmesh_protocol::control::{DirectorMessage, RetainedState, select_retained_edits};
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_protocol::off_air::OffAirState;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
@@ -31,7 +26,7 @@ impl EndedIncarnation {
     pub fn new(now: MonotonicTime, member: &Member) -> Option<Self> {
         let (checkpoint, timestamp) = (member.checkpoint?, member.clock.get_timestamp(now));
         let edits = member.publisher.list_uncleared_edits(timestamp).collect();
-        let tracks = select_edits(edits, &member.lost_tracks);
+        let tracks = select_retained_edits(edits, &member.lost_tracks);
         let is_private = member.manifest.hosts.get(&member.host).is_some_and(|host| host.private);
         let unedited_tracks = (member.manifest.tracks.values())
             .filter(|track| track.publisher == member.host)
@@ -85,28 +80,4 @@ impl EndedIncarnation {
             _ => false,
         }
     }
-}
-
-/// Prefers the edits that hide media, and among those the newest, which a backup is likeliest to lack.
-fn select_edits<'a>(
-    mut edits: Vec<(&'a str, Edit)>,
-    lost_tracks: &'a BTreeMap<String, RetainedEdits>,
-) -> BTreeMap<String, RetainedEdits> {
-    let mut tracks = BTreeMap::new();
-    for (name, lost) in lost_tracks {
-        edits.extend(lost.edits.iter().map(|edit| (name.as_str(), *edit)));
-        tracks.insert(name.clone(), RetainedEdits { edits: Vec::new(), omitted: lost.omitted });
-    }
-    let is_gain = |edit: &Edit| matches!(edit.operation, EditOperation::Gain { .. });
-    edits.sort_by_key(|(_, edit)| (is_gain(edit), Reverse(edit.id)));
-    for (index, (name, edit)) in edits.into_iter().enumerate() {
-        let track = tracks.entry(name.to_owned()).or_default();
-        if index < MAX_RETAINED_EDITS {
-            track.edits.push(edit);
-        } else if let Some(target) = edit.verdict.effective_target().filter(|_| !is_gain(&edit)) {
-            let (max_id, min_target) = track.omitted.get_or_insert((edit.id, target));
-            (*max_id, *min_target) = (edit.id.max(*max_id), target.min(*min_target));
-        }
-    }
-    tracks
 }

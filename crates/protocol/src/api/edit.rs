@@ -27,6 +27,10 @@ pub struct EditRequest {
 #[serde(deny_unknown_fields)]
 pub struct StopConfirmation {
     pub host: String,
+    /// The session's `revision` when the statement was made. A process that is replaced or removed
+    /// later is not covered, however late the request is saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -68,7 +68,11 @@ fn assert_is_suspended(replica: &mut Replica, hello: &Hello) {
     );
 }
 
-fn restore_without_confirmation(replica: &mut Replica, backup: &DirectorState, start_id: u32) {
+pub(super) fn restore_without_confirmation(
+    replica: &mut Replica,
+    backup: &DirectorState,
+    start_id: u32,
+) {
     replica.state = backup.clone();
     replica.state.mark_restored();
     start_group(replica, start_id);
@@ -415,8 +419,8 @@ fn a_restore_keeps_the_revocations_and_the_new_credentials_of_a_later_state() {
     replica.apply_action(revoke_invitation("h0")).unwrap();
     replica.invite_host(2);
 
-    assert!(replica.state.clone().replace_credentials(&backup).is_err());
-    backup.replace_credentials(&replica.state).unwrap();
+    assert!(replica.state.clone().merge_latest_backup(&backup).is_err());
+    backup.merge_latest_backup(&replica.state).unwrap();
     restore_backup(&mut replica, &backup, 1);
     assert_eq!(Vec::from_iter(replica.state.list_tokens().map(|token| &*token.name)), ["new"]);
     let may_join = [0, 1, 2].map(|index| replica.connect_host(&create_join(index, 1)).is_ok());
@@ -781,7 +785,11 @@ fn no_edit_is_accepted_until_a_restore_is_confirmed_whatever_it_has_lost() {
         }
         replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).ok();
         add_joined_hosts(&mut replica, restore_count);
-        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+        let action = Action::ConfirmStopped {
+            session: SESSION_NAME.into(),
+            host: "h0".into(),
+            revision: None,
+        };
         replica.apply_action(action).unwrap();
         start_group(&mut replica, 2);
         assert!(is_publisher_exposed(&replica), "has_session={has_session}");
@@ -910,7 +918,7 @@ fn a_blank_of_a_suspended_publisher_is_in_force_when_that_joins() {
     restore_without_confirmation(&mut replica, &backup, 1);
     let blank = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
     assert_eq!(blank.verdict, Verdict::Indeterminate { target: blank.target.unwrap() });
-    assert_eq!(replica.get_session().edits.get(blank.id).unwrap().exposed_hosts, ["h0"]);
+    assert_eq!(replica.get_session().edits.get(blank.id).unwrap().exposed_hosts, ["h0", "h1"]);
     let mut connection = reveal_loss(&mut replica, &create_join(0, 2)).unwrap();
     let messages = replica.drain_messages(&mut connection);
     assert!(

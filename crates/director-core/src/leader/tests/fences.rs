@@ -262,7 +262,11 @@ fn a_host_stays_exposed_after_any_number_of_replacements() {
 #[test]
 fn the_crew_can_confirm_that_either_replaced_process_has_stopped() {
     let confirm_stopped = |cluster: &mut Cluster, host: &str| {
-        let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into() };
+        let action = Action::ConfirmStopped {
+            session: SESSION_NAME.into(),
+            host: host.into(),
+            revision: None,
+        };
         let result = cluster.replica.apply_action(action);
         cluster.advance_ms(MAX_LEAD_MS);
         result
@@ -389,7 +393,8 @@ fn a_fence_of_earlier_rules_replays_unchanged_and_holds_after_the_upgrade() {
 }
 
 fn confirm_stopped(cluster: &mut Cluster, host: &str) {
-    let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into() };
+    let action =
+        Action::ConfirmStopped { session: SESSION_NAME.into(), host: host.into(), revision: None };
     cluster.replica.apply_action(action).unwrap();
     cluster.advance_ms(MAX_LEAD_MS);
 }
@@ -486,7 +491,11 @@ fn a_session_that_is_created_again_awaits_the_processes_of_the_deleted_one() {
             cluster.start_instance(index, InstanceId((evidence != "same instance").into()));
         }
         if evidence == "confirmation" {
-            let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+            let action = Action::ConfirmStopped {
+                session: SESSION_NAME.into(),
+                host: "h0".into(),
+                revision: None,
+            };
             cluster.replica.apply_action(action).unwrap();
         }
         let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
@@ -583,7 +592,11 @@ fn an_edit_is_not_accepted_if_a_replaced_process_has_run_past_its_target() {
                 let updates = vec![MemberUpdate { host: HostId(0), incarnation, change }];
                 Action::UpdateMembers { session: SESSION_ID, updates }
             } else {
-                Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() }
+                Action::ConfirmStopped {
+                    session: SESSION_NAME.into(),
+                    host: "h0".into(),
+                    revision: None,
+                }
             };
             cluster.replica.apply_action(action).unwrap();
             let accepted = Verdict::Accepted { target: edit.target.unwrap() };
@@ -620,9 +633,30 @@ fn an_edit_is_not_accepted_within_the_frame_lead_of_an_unreported_stop() {
     let mut cluster = Cluster::new(3);
     cluster.start_instance(0, InstanceId(1));
     (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
-    let action = Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into() };
+    let action =
+        Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into(), revision: None };
     cluster.replica.apply_action(action).unwrap();
     assert_eq!(settle_blank_at(&mut cluster, 500_000), ("indeterminate", vec!["h0".into()]));
     cluster.advance_ms(MAX_LEAD_MS);
     assert_eq!(settle_blank_at(&mut cluster, 0).0, "accepted");
+}
+
+#[test]
+fn a_delayed_stop_confirmation_does_not_cover_a_later_replacement() {
+    for is_delayed in [false, true] {
+        let mut cluster = Cluster::new(3);
+        cluster.start_instance(0, InstanceId(1));
+        cluster.advance_ms(200);
+        let early_revision = cluster.replica.get_session().revision;
+        cluster.start_instance(0, InstanceId(2));
+        (0..3).for_each(|index| confirm_fences(&mut cluster, index, None));
+        let late_revision = cluster.replica.get_session().revision;
+        let revision = Some(if is_delayed { early_revision } else { late_revision });
+        let action =
+            Action::ConfirmStopped { session: SESSION_NAME.into(), host: "h0".into(), revision };
+        cluster.replica.apply_action(action).unwrap();
+        cluster.advance_ms(MAX_LEAD_MS);
+        let expected = if is_delayed { "indeterminate" } else { "accepted" };
+        assert_eq!(settle_blank(&mut cluster).0, expected);
+    }
 }

@@ -64,6 +64,10 @@ pub(crate) enum Quirk {
     NoIncidentLog,
     /// A host of an earlier epoch reports no breaks or monitor subscriptions.
     UnreportedBreaks,
+    /// An unconfirmed restore exposes only the hosts that had joined in the restored state.
+    UnlistedLostSubscribers,
+    /// A monitor outlives the token that invited it.
+    UnboundMonitors,
 }
 
 impl RulesVersion {
@@ -86,6 +90,7 @@ impl RulesVersion {
             | UndelayedClears
             | UnreportedBreaks
             | UnwitnessedRevocations => Self::V5,
+            UnboundMonitors | UnlistedLostSubscribers => Self::V6,
         };
         self <= last_version
     }
