@@ -1,6 +1,6 @@
 # The libraries that parse peers' audio
 
-An output parses a peer's audio while a `gain` applies or the format is converted. The host aborts on a panic, so a fault in these libraries would take it off the air.
+An output parses a peer's audio while a `gain` applies or the format is converted. The host aborted on a panic, so a fault in these libraries would have taken it off the air. It now [catches those](bugs/audio-library-panic.md).
 
 | Crate | Use | Lines with `unsafe` | Upkeep |
 |---|---|---|---|

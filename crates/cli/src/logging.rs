@@ -2,6 +2,7 @@
 
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal, Write, stderr};
+use std::panic::PanicHookInfo;
 use std::sync::OnceLock;
 
 use clap::{Args, ValueEnum};
@@ -75,15 +76,15 @@ fn is_free_of_payloads(metadata: &Metadata) -> bool {
 pub fn start_background_log() -> io::Result<()> {
     let writer = BackgroundWriter::start("log", stderr(), MAX_QUEUED_BYTES)?;
     BACKGROUND_STDERR.get_or_init(|| writer);
-    std::panic::set_hook(Box::new(|panic| {
-        let backtrace = Backtrace::capture();
-        write_text(&match backtrace.status() {
-            BacktraceStatus::Captured => format!("{panic}\n{backtrace}\n"),
-            _ => format!("{panic}\n"),
-        });
-        drain_log();
-    }));
     Ok(())
+}
+
+pub fn write_panic(panic: &PanicHookInfo) {
+    let backtrace = Backtrace::capture();
+    write_text(&match backtrace.status() {
+        BacktraceStatus::Captured => format!("{panic}\n{backtrace}\n"),
+        _ => format!("{panic}\n"),
+    });
 }
 
 pub fn drain_log() {

@@ -15,6 +15,7 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use trackmesh_director::platform::SystemPlatform;
+use trackmesh_protocol::panic_guard::install_panic_hook;
 
 /// Peer network for live co-streams.
 #[derive(Parser)]
@@ -85,6 +86,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    install_panic_hook(logging::write_panic, logging::drain_log);
     let launch = desktop::Launch::interpret(std::env::args_os().collect(), Arguments::command);
     let arguments = Arguments::parse_from(&launch.argv);
     arguments.logging.install_subscriber();

@@ -37,4 +37,4 @@ pub use rules::RulesVersion;
 pub use state::*;
 
 /// What a driver reports if [`Leader::handle_plan_outcome`] fails. The lab searches logs for it.
-pub const PLAN_REJECTION_MESSAGE: &str = "the validator rejected a plan delta";
+pub const PLAN_REJECTION_MESSAGE: &str = "a planner run failed";

@@ -43,8 +43,8 @@ pub fn preview_session(
 /// Plans for all hosts of the manifest. If they fit but the hosts that are up do not fit without
 /// the others, returns the plan of those instead. Without `operations`, previews the manifest as is.
 ///
-/// `measurements` comes from [`crate::Leader::get_measurements`]. The result is invalid once
-/// `cancellation` is set.
+/// `measurements` comes from [`crate::Leader::get_measurements`]. Call it inside `catch_panic`:
+/// it unwinds once `cancellation` is set, or if the planner exceeds its work limit.
 pub fn preview_change(
     session: &Session,
     measurements: &Measurements,

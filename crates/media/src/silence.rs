@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use realfft::{RealFftPlanner, RealToComplex};
+use trackmesh_protocol::panic_guard::catch_panic;
 
 use crate::codec::audio::parse_audio_duration_us;
 use crate::output::converter::{AudioFormat, Decoder};
@@ -83,7 +84,9 @@ impl SilenceDetector {
         if self.decoder.as_ref().is_none_or(|(current, _)| *current != format) {
             self.decoder = Some((format, Decoder::new(format)?));
         }
-        self.decoder.as_mut()?.1.decode_frame(payload)
+        let (_, decoder) = self.decoder.as_mut()?;
+        let result = catch_panic(|| decoder.decode_frame(payload));
+        result.inspect_err(|_| self.decoder = None).ok()?
     }
 
     /// Returns false if the frame ends the run. A long frame is analyzed in overlapping windows.

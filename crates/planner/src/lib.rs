@@ -1,6 +1,7 @@
 //! Forwarding trees, backups, admission and plan validation.
 //!
-//! Every function is pure and deterministic. `docs/planner.md` describes the rules.
+//! Every function is pure and deterministic. A run that exceeds its work limit panics, so a director
+//! calls the planner inside `catch_panic`. `docs/planner.md` describes the rules.
 
 mod budget;
 mod host_load;
@@ -11,7 +12,7 @@ mod weak_publishers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
@@ -19,7 +20,7 @@ use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::{Degradation, DegradationState, Plan};
 
 pub use host_load::{HostLoad, compute_host_loads};
-pub use planning::plan_session;
+pub use planning::{plan_session, plan_without_improvements};
 pub use renditions::{list_usable_renditions, select_target_rendition};
 pub use validation::{PlanViolation, validate_delta};
 
@@ -36,15 +37,11 @@ pub struct PlanInput<'a> {
     pub suspects: &'a BTreeSet<HostId>,
     /// Previous routes whose successor was adopted one deadline ago, or whose publisher is down.
     pub retirable: &'a BTreeSet<RouteId>,
-    /// Once it is set, the run admits no further subscription, and its result must be discarded.
+    /// Once it is set, the run unwinds at its next edit of a tree, without calling the panic hook.
     pub cancellation: Option<&'a AtomicBool>,
 }
 
 impl PlanInput<'_> {
-    fn is_canceled(&self) -> bool {
-        self.cancellation.is_some_and(|flag| flag.load(Ordering::Relaxed))
-    }
-
     /// See [`list_usable_renditions`].
     fn list_renditions(&self, id: TrackId) -> Vec<(StreamId, u64)> {
         let track = self.manifest.tracks.get(&id);
@@ -77,7 +74,7 @@ impl PlanInput<'_> {
 /// Returns the plan that results once all stages have run, if nothing else changes.
 pub fn preview_plan(input: &PlanInput) -> Plan {
     let mut plan = input.plan.clone();
-    for _ in (0..MAX_PREVIEW_STAGES).take_while(|_| !input.is_canceled()) {
+    for _ in 0..MAX_PREVIEW_STAGES {
         let retirable = plan.iter_previous_routes().map(|route| route.id).collect();
         let stage = PlanInput { plan: &plan, retirable: &retirable, ..*input };
         let Some(delta) = plan_session(&stage) else { break };

@@ -20,6 +20,7 @@ pub mod measurement;
 pub mod name;
 pub mod off_air;
 pub mod operation;
+pub mod panic_guard;
 pub mod parse_error;
 pub mod plan;
 pub mod proxy;

@@ -18,13 +18,12 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use trackmesh_planner::PlanViolation;
 use trackmesh_protocol::control::HostReport;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::time::MonotonicTime;
 
-pub use self::plan_job::{PlanJob, PlanOutcome};
+pub use self::plan_job::{PlanError, PlanJob, PlanOutcome};
 pub use self::pool::{MachineReport, PoolMachines};
 use self::session_leader::SessionLeader;
 use crate::{
@@ -187,15 +186,15 @@ impl Leader {
         }
     }
 
-    /// Returns the validator's objection, if any. Such a delta is not proposed.
+    /// Returns the planner's failure, if any, which the caller should report.
     pub fn handle_plan_outcome(
         &mut self,
         now: MonotonicTime,
         outcome: PlanOutcome,
-    ) -> Result<(), PlanViolation> {
+    ) -> Result<(), PlanError> {
         self.update_session(outcome.session, |leader, _| leader.finish_plan_job(now, &outcome));
-        self.outputs.extend(outcome.proposal?.map(LeaderOutput::Propose));
-        Ok(())
+        self.outputs.extend(outcome.proposal.map(LeaderOutput::Propose));
+        outcome.error.map_or(Ok(()), Err)
     }
 
     /// Returns the planner's view, with estimates for the hosts that are up and do not report.

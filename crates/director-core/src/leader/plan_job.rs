@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trackmesh_planner::{PlanInput, PlanViolation, plan_session, validate_delta};
+use trackmesh_planner::{
+    PlanInput, PlanViolation, plan_session, plan_without_improvements, validate_delta,
+};
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId};
 use trackmesh_protocol::measurement::EncoderState;
+use trackmesh_protocol::panic_guard::{PanicError, catch_panic};
 use trackmesh_protocol::plan::{DegradationState, PlanDelta};
 
 use super::Measurements;
@@ -18,23 +21,50 @@ pub struct PlanJob {
     pub(crate) retirable: BTreeSet<RouteId>,
 }
 
+type Planner = fn(&PlanInput) -> Option<PlanDelta>;
+
+/// A defect of the planner, which affects only the session that revealed it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    #[error("the validator rejected a plan delta: {0}")]
+    InvalidDelta(#[from] PlanViolation),
+    #[error("the planner panicked: {0}")]
+    Panic(#[from] PanicError),
+}
+
 #[derive(Debug)]
 pub struct PlanOutcome {
     pub session: SessionId,
     /// `None` if the plan does not change.
-    pub(super) proposal: Result<Option<Action>, PlanViolation>,
+    pub(super) proposal: Option<Action>,
+    /// Why the complete planner failed. `proposal` then comes from the fallback, if that succeeded.
+    pub(super) error: Option<PlanError>,
+    pub(super) has_fallback_failed: bool,
 }
 
 impl PlanJob {
-    /// Runs the planner and then the validator.
+    /// Runs the planner and then the validator. If either fails, plans without improvements.
     pub fn run(self) -> PlanOutcome {
-        PlanOutcome { session: self.session.id, proposal: self.compute_proposal() }
+        self.run_with_fallback(plan_session)
     }
 
-    fn compute_proposal(&self) -> Result<Option<Action>, PlanViolation> {
-        let delta = match self.plan_for_unconfirmed_uplinks() {
+    pub(super) fn run_with_fallback(&self, planner: Planner) -> PlanOutcome {
+        let attempt = |planner| Ok(catch_panic(|| self.compute_proposal(planner))??);
+        let result: Result<_, PlanError> = attempt(planner);
+        let error = result.as_ref().err().cloned();
+        let result = result.or_else(|_| attempt(plan_without_improvements));
+        PlanOutcome {
+            session: self.session.id,
+            has_fallback_failed: result.is_err(),
+            proposal: result.unwrap_or_default(),
+            error,
+        }
+    }
+
+    fn compute_proposal(&self, planner: Planner) -> Result<Option<Action>, PlanViolation> {
+        let delta = match self.plan_for_unconfirmed_uplinks(planner) {
             Some(delta) => delta,
-            None => self.compute_delta(&self.measurements)?,
+            None => self.compute_delta(planner, &self.measurements)?,
         };
         Ok(delta.map(|delta| Action::CommitPlan {
             session: self.session.id,
@@ -45,7 +75,7 @@ impl PlanJob {
 
     /// Returns `None` if no uplink estimate is unconfirmed, or if planning for such estimates would
     /// interrupt or downgrade a subscription.
-    fn plan_for_unconfirmed_uplinks(&self) -> Option<Option<PlanDelta>> {
+    fn plan_for_unconfirmed_uplinks(&self, planner: Planner) -> Option<Option<PlanDelta>> {
         self.measurements.values().find_map(|measurement| measurement.unconfirmed_uplink_bps)?;
         let mut measurements = self.measurements.clone();
         for measurement in measurements.values_mut() {
@@ -53,7 +83,7 @@ impl PlanJob {
                 Arc::make_mut(measurement).uplink_estimate_bps = uplink_bps;
             }
         }
-        let delta = self.compute_delta(&measurements).ok()?;
+        let delta = self.compute_delta(planner, &measurements).ok()?;
         let committed = &self.session.plan.degradations;
         let is_harmless =
             delta.iter().flat_map(|delta| &delta.degradations).flatten().all(|entry| {
@@ -67,6 +97,7 @@ impl PlanJob {
 
     fn compute_delta(
         &self,
+        planner: Planner,
         measurements: &Measurements,
     ) -> Result<Option<PlanDelta>, PlanViolation> {
         let input = PlanInput {
@@ -77,7 +108,7 @@ impl PlanJob {
             suspects: &self.session.list_suspects(measurements),
             retirable: &self.retirable,
         };
-        let Some(delta) = plan_session(&input) else { return Ok(None) };
+        let Some(delta) = planner(&input) else { return Ok(None) };
         validate_delta(&input, &delta)?;
         Ok(Some(delta))
     }

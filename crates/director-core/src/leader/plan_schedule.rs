@@ -9,8 +9,12 @@ use crate::RateLimit;
 /// Bounds the share of the planner workers and of the log that one session takes.
 const RUNS_PER_SECOND: u32 = 20;
 const BURST_RUNS: u32 = 60;
-/// A delta that is invalid, or not committed within this time, is planned again.
+/// A delta that is not committed within this time is planned again.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay after a failed run doubles within these bounds, which keeps the workers available to
+/// other sessions. A new manifest or host status waits only for the minimum.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 
 #[derive(Clone, Copy, Debug)]
 enum PlanPriority {
@@ -85,6 +89,9 @@ enum Phase {
     Committing {
         until: MonotonicTime,
     },
+    Failed {
+        until: MonotonicTime,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +106,8 @@ pub(super) struct PlanSchedule {
     /// The earliest times of the requests since the last run started.
     request: Option<PlanRequest>,
     phase: Phase,
+    /// The delay after the latest run if that failed, or zero.
+    retry_delay: Duration,
     run_limit: RateLimit<RUNS_PER_SECOND, BURST_RUNS>,
 }
 
@@ -109,6 +118,11 @@ impl PlanSchedule {
         let request = self.request.get_or_insert(PlanRequest { due_at, deadline });
         request.due_at = request.due_at.min(due_at);
         request.deadline = request.deadline.min(deadline);
+        if let Phase::Failed { until } = &mut self.phase
+            && matches!(cause, PlanCause::ManifestChanged | PlanCause::HostStatusChanged)
+        {
+            *until = (now + MIN_RETRY_DELAY).min(*until);
+        }
     }
 
     pub fn get_queue_deadline(&self) -> Option<MonotonicTime> {
@@ -122,7 +136,10 @@ impl PlanSchedule {
     pub fn poll_timeout(&self) -> MonotonicTime {
         match (self.phase, self.request) {
             (Phase::Idle, Some(request)) => request.due_at.max(self.run_limit.get_available_time()),
-            (Phase::Blocked { until } | Phase::Committing { until }, _) => until,
+            (
+                Phase::Blocked { until } | Phase::Committing { until } | Phase::Failed { until },
+                _,
+            ) => until,
             _ => MonotonicTime::MAX,
         }
     }
@@ -152,7 +169,15 @@ impl PlanSchedule {
         self.run_limit.consume_units(now, 1);
     }
 
+    pub fn record_failure(&mut self, now: MonotonicTime) {
+        self.retry_delay = (self.retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+        // A request that was made during the run may have changed the input.
+        let delay = if self.request.is_some() { MIN_RETRY_DELAY } else { self.retry_delay };
+        self.phase = Phase::Failed { until: now + delay };
+    }
+
     pub fn finish_run(&mut self, now: MonotonicTime, has_delta: bool) {
+        self.retry_delay = Duration::ZERO;
         self.phase =
             if has_delta { Phase::Committing { until: now + COMMIT_TIMEOUT } } else { Phase::Idle };
     }

@@ -211,7 +211,11 @@ impl SessionLeader {
     }
 
     pub fn finish_plan_job(&mut self, now: MonotonicTime, outcome: &PlanOutcome) {
-        self.schedule.finish_run(now, !matches!(outcome.proposal, Ok(None)));
+        if outcome.has_fallback_failed {
+            self.schedule.record_failure(now);
+        } else {
+            self.schedule.finish_run(now, outcome.proposal.is_some());
+        }
     }
 
     /// Makes `hosts` match the committed members.

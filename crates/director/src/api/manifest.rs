@@ -180,7 +180,9 @@ async fn preview_change(
 ) -> Result<ChangeResponse, Problem> {
     let version = session.manifest.version;
     let Preview { manifest, plan, assumed_uplinks, absent_hosts } =
-        api.driver.preview_change(session, change).await?;
+        api.driver.preview_change(session, change).await?.map_err(|error| {
+            Problem::new(500, "internal_error", format!("the dry run failed: {error}"))
+        })?;
     let plan = describe_plan(&manifest, &plan);
     let fits = plan.degradations.shed.is_empty() && plan.degradations.downgraded.is_empty();
     Ok(ChangeResponse {

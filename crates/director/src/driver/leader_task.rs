@@ -78,10 +78,9 @@ impl LeaderTask {
             Err(error) => return tracing::error!(%error, "a planner run did not finish"),
         };
         let session_id = outcome.session;
-        if let Err(violation) =
-            self.core.handle_plan_outcome(self.driver.get_monotonic_time(), outcome)
+        if let Err(error) = self.core.handle_plan_outcome(self.driver.get_monotonic_time(), outcome)
         {
-            tracing::error!(%session_id, %violation, "{PLAN_REJECTION_MESSAGE}");
+            tracing::error!(%session_id, %error, "{PLAN_REJECTION_MESSAGE}");
         }
     }
 

@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use trackmesh_director_core::{Preview, Session, SessionId, preview_change, preview_session};
 use trackmesh_protocol::api::ChangeRequest;
+use trackmesh_protocol::panic_guard::{PanicError, catch_panic};
 
 use super::{Driver, SubmitError};
 use crate::consensus::ConsensusError;
@@ -61,11 +62,13 @@ impl Drop for CancellationGuard {
 impl Driver {
     /// Returns the manifest that `change` would save, or else the saved one, and the plan that would
     /// result. Dropping the future, as a closed connection does, cancels the planner.
+    ///
+    /// The inner error is a panic of the dry run, which has changed nothing.
     pub async fn preview_change(
         &self,
         mut session: Arc<Session>,
         change: Option<ChangeRequest>,
-    ) -> Result<Preview, SubmitError> {
+    ) -> Result<Result<Preview, PanicError>, SubmitError> {
         let workers = &self.inner.preview_workers;
         let acquisition = async {
             let session_permit = workers.get_session_runs(session.id).acquire_owned().await;
@@ -83,10 +86,10 @@ impl Driver {
         let cancellation = guard.0.clone();
         let mut run = tokio::task::spawn_blocking(move || {
             let _session_permit = session_permit;
-            match change {
+            catch_panic(|| match change {
                 Some(change) => preview_change(&session, &measurements, &change, &cancellation),
                 None => Ok(preview_session(&session, &measurements, &cancellation)),
-            }
+            })
         });
         let result = match timeout(SHORT_RUN_TIMEOUT, &mut run).await {
             Ok(result) => result,
@@ -100,6 +103,9 @@ impl Driver {
                 run.await
             }
         };
-        Ok(result.map_err(ConsensusError::from_rejection)??)
+        match result.map_err(ConsensusError::from_rejection)? {
+            Ok(preview) => Ok(Ok(preview?)),
+            Err(panic) => Ok(Err(panic)),
+        }
     }
 }

@@ -179,8 +179,8 @@ impl DirectorGroup {
                 self.send_result(world, proposer, &command.action, result);
             }
             (GroupInput::PlanFinished { term, outcome }, Some(leader)) if term == self.term => {
-                if let Err(violation) = leader.handle_plan_outcome(now, outcome) {
-                    let message = format!("{PLAN_REJECTION_MESSAGE}: {violation}");
+                if let Err(error) = leader.handle_plan_outcome(now, outcome) {
+                    let message = format!("{PLAN_REJECTION_MESSAGE}: {error}");
                     world.record_event(Event::HarnessError { message });
                 }
             }

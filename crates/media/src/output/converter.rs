@@ -9,6 +9,7 @@ use symphonia_codec_aac::AacDecoder;
 use symphonia_core::codecs::audio::well_known::CODEC_ID_AAC;
 use symphonia_core::codecs::audio::{AudioCodecParameters, AudioDecoder, AudioDecoderOptions};
 use symphonia_core::packet::Packet;
+use trackmesh_protocol::panic_guard::catch_panic;
 
 use super::aac_encoder::{self, AacEncoder};
 use super::opus::{self, OpusDecoder, OpusEncoder};
@@ -79,8 +80,9 @@ impl Decoder {
             [object_type << 3 | rate_index >> 1, rate_index << 7 | channel_configuration << 3];
         let mut parameters = AudioCodecParameters::new();
         parameters.for_codec(CODEC_ID_AAC).with_extra_data(audio_specific_config.into());
-        let decoder = AacDecoder::try_new(&parameters, &AudioDecoderOptions::default());
-        Some(Self::Aac(Box::new(decoder.ok()?)))
+        let decoder =
+            catch_panic(|| AacDecoder::try_new(&parameters, &AudioDecoderOptions::default()));
+        Some(Self::Aac(Box::new(decoder.ok()?.ok()?)))
     }
 
     pub fn decode_frame(&mut self, frame: &[u8]) -> Option<Vec<[f32; 2]>> {
@@ -149,7 +151,12 @@ impl AudioConverter {
     }
 
     /// Returns the frames that `frame` completes, with their timestamps, or `None` if it is malformed.
+    /// After `None`, which also stands for a library's panic, discard the converter.
     pub fn convert_frame(&mut self, timestamp_us: i64, frame: &[u8]) -> Option<Vec<(i64, Bytes)>> {
+        catch_panic(|| self.transcode_frame(timestamp_us, frame)).ok()?
+    }
+
+    fn transcode_frame(&mut self, timestamp_us: i64, frame: &[u8]) -> Option<Vec<(i64, Bytes)>> {
         let samples = self.decoder.decode_frame(frame)?;
         self.end_us = timestamp_us + self.source.compute_duration_us(samples.len());
         self.source_samples.extend(samples);
@@ -191,5 +198,26 @@ impl AudioConverter {
             self.target_samples.extend(resampled);
         }
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_during_a_conversion_only_fails_the_frame() {
+        let silence = OpusEncoder::new().unwrap().encode_packet(&[[0.0; 2]; opus::FRAME_SAMPLES]);
+        let packet = Bytes::from(silence.unwrap());
+        let mut converter = AudioConverter::new(AudioFormat::Opus, &packet).unwrap();
+        assert!(converter.convert_frame(0, &packet).is_some());
+        // No input is known on which a library panics. This sample rate causes a division by zero.
+        converter.source = AudioFormat::Aac {
+            object_type: LOW_COMPLEXITY_OBJECT_TYPE,
+            rate_index: 0,
+            sample_rate: 0,
+            channel_configuration: 2,
+        };
+        assert!(converter.convert_frame(20_000, &packet).is_none());
     }
 }

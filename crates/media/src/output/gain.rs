@@ -8,6 +8,7 @@ use oxideav_aac::raw_data_block::{Element, IdSynEle, Walker};
 use oxideav_aac::scale_factor_data::ScaleFactorEntry;
 use oxideav_aac::spectral_data::SpectralData;
 use oxideav_core::bits::BitReader;
+use trackmesh_protocol::panic_guard::catch_panic;
 
 use super::opus::{OpusDecoder, OpusEncoder};
 use crate::codec::Codec;
@@ -29,13 +30,15 @@ pub(super) struct GainFilter {
 
 impl GainFilter {
     /// Returns `None` if the frame is malformed, or AAC whose scale factors cannot fall by `gain_db`.
-    /// AAC loses its CRC, and HE-AAC its high band.
+    /// AAC loses its CRC, and HE-AAC its high band. After `None`, which also stands for a library's
+    /// panic, discard the filter.
     pub fn apply_gain(&mut self, payload: &[u8], gain_db: f64) -> Option<Bytes> {
-        match detect_audio_codec(payload)? {
+        let codec = detect_audio_codec(payload)?;
+        let scaled = catch_panic(|| match codec {
             Codec::Opus => self.transcode_opus(payload, 10_f64.powf(gain_db / 20.0) as f32),
             _ => scale_aac(payload, (gain_db / AAC_STEP_DB).round() as i16),
-        }
-        .map(Bytes::from)
+        });
+        scaled.ok()?.map(Bytes::from)
     }
 
     fn transcode_opus(&mut self, packet: &[u8], factor: f32) -> Option<Vec<u8>> {

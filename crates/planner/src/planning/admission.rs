@@ -65,7 +65,9 @@ impl Draft<'_> {
         }
         self.forbids_new_reserve = false;
         self.readmit_preempted_audio(&unserved);
-        self.upgrade_renditions();
+        if !self.skips_improvements {
+            self.upgrade_renditions();
+        }
         self.add_preempted_entries(&mut unserved);
         unserved
     }
@@ -180,9 +182,6 @@ impl Draft<'_> {
             self.replace_node(stream, Node { is_subscriber: true, ..node });
             return true;
         }
-        if self.input.is_canceled() {
-            return false;
-        }
         let Range { start, end } = request.renditions;
         let streams = if lowest_only { end - 1 } else { start }..end;
         // A lower rendition bridges the wait of a staged subscription, unless the upgrade from it is
@@ -229,9 +228,6 @@ impl Draft<'_> {
         request: &Request,
         failure_counts: &mut [u8],
     ) -> Result<(), DegradationCause> {
-        if self.input.is_canceled() {
-            return Err(DegradationCause::UplinkCapacity);
-        }
         // Without a link to the publisher, only a better rendition may have a supplier.
         let host = request.host;
         let mut candidates =

@@ -13,6 +13,7 @@ use super::network::{HostIndex, Network};
 use super::release::Release;
 use super::target::Targets;
 use super::tree::{Node, Tree};
+use super::work_limit::WorkLimit;
 use crate::PlanInput;
 
 /// Index in `Draft::streams`.
@@ -115,7 +116,10 @@ pub struct Draft<'a> {
     pub forbids_new_reserve: bool,
     /// The nodes of each tree to which this run has tried to add a relay node, summed over the attempts.
     pub relay_search_cost: usize,
-    /// The trees as they were before the open transactions edited them.
+    /// Whether the run neither upgrades subscriptions nor optimizes trees.
+    pub skips_improvements: bool,
+    work_limit: WorkLimit<'a>,
+    /// The trees as they were before the open transactions edited them, once for each transaction.
     undo_log: Vec<(StreamIndex, Vec<Node>)>,
     /// The length of `undo_log` when the innermost open transaction began.
     transaction_start: Option<usize>,
@@ -150,6 +154,8 @@ impl<'a> Draft<'a> {
             has_prepared_edit: false,
             forbids_new_reserve: false,
             relay_search_cost: 0,
+            skips_improvements: false,
+            work_limit: WorkLimit::new(input),
             undo_log: Vec::new(),
             transaction_start: None,
         }
@@ -198,7 +204,13 @@ impl<'a> Draft<'a> {
             for (stream, nodes) in self.undo_log.split_off(start).into_iter().rev() {
                 self.set_nodes(stream, &nodes);
             }
-        } else if outer_start.is_none() {
+        } else if let Some(outer_start) = outer_start {
+            for entry in self.undo_log.split_off(start) {
+                if !self.has_undo_entry(outer_start, entry.0) {
+                    self.undo_log.push(entry);
+                }
+            }
+        } else {
             self.undo_log.clear();
         }
         self.transaction_start = outer_start;
@@ -215,10 +227,14 @@ impl<'a> Draft<'a> {
             .collect()
     }
 
+    fn has_undo_entry(&self, start: usize, stream: StreamIndex) -> bool {
+        self.undo_log[start..].iter().any(|(other, _)| *other == stream)
+    }
+
+    /// Precedes every edit of a tree.
     fn record_undo(&mut self, stream: StreamIndex) {
-        if let Some(start) = self.transaction_start
-            && self.undo_log[start..].iter().all(|(other, _)| *other != stream)
-        {
+        self.work_limit.count_edit();
+        if self.transaction_start.is_some_and(|start| !self.has_undo_entry(start, stream)) {
             self.undo_log.push((stream, self.streams[stream].tree.nodes().to_vec()));
         }
     }
@@ -290,5 +306,46 @@ impl<'a> Draft<'a> {
             }
             self.remove_hosts(stream, &unused);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_protocol::manifest::{HostRole, Manifest};
+    use trackmesh_protocol::operation::Operation;
+    use trackmesh_protocol::panic_guard::catch_panic;
+
+    use super::*;
+
+    #[test]
+    fn an_endless_search_stops_at_the_work_limit_with_bounded_memory() {
+        let operations = [
+            Operation::AddHost { host: "a".into(), role: HostRole::Performer, private: false },
+            Operation::AddTrack {
+                track: "a/voice".into(),
+                kind: TrackKind::Audio,
+                bitrate_bps: 64_000,
+                renditions: Vec::new(),
+            },
+        ];
+        let input = PlanInput {
+            manifest: &Manifest::default().apply_operations(&operations).unwrap(),
+            plan: &Default::default(),
+            measurements: &BTreeMap::new(),
+            suspects: &BTreeSet::new(),
+            retirable: &BTreeSet::new(),
+            cancellation: None,
+        };
+        let mut draft = Draft::load_plan(&input);
+        let edit_tree = |draft: &mut Draft| {
+            draft.update_nodes(0, Some);
+            true
+        };
+        let result = catch_panic(|| {
+            draft.run_transaction(|draft| (0..3_000_000).all(|_| draft.run_transaction(edit_tree)))
+        });
+        let expected = "the planner did not converge within max_edit_count=2000000";
+        assert_eq!(result.unwrap_err().to_string(), expected);
+        assert_eq!(draft.undo_log.len(), 1);
     }
 }

@@ -32,6 +32,7 @@ mod retry;
 mod switching;
 mod target;
 mod tree;
+mod work_limit;
 
 use std::collections::BTreeSet;
 
@@ -50,11 +51,16 @@ pub fn plan_session(input: &PlanInput) -> Option<PlanDelta> {
     let draft = Draft::load_plan(input);
     let may_fit = draft.may_fit;
     let first = draft.run_phases(&BTreeSet::new(), monitors);
-    if may_fit && !input.is_canceled() {
-        retry::select_best_attempt(input, monitors, first).delta
-    } else {
-        first.delta
-    }
+    if may_fit { retry::select_best_attempt(input, monitors, first).delta } else { first.delta }
+}
+
+/// Only repairs trees and admits subscriptions, for an input on which [`plan_session`] has failed.
+pub fn plan_without_improvements(input: &PlanInput) -> Option<PlanDelta> {
+    let monitors = &Monitors::new(input);
+    let input = &monitors.get_broadcast_input();
+    let mut draft = Draft::load_plan(input);
+    draft.skips_improvements = true;
+    draft.run_phases(&BTreeSet::new(), monitors).delta
 }
 
 /// The result of all phases on one draft.
@@ -81,12 +87,9 @@ impl Draft<'_> {
         self.relocate_staged_nodes();
         self.reduce_oversized_renditions();
         let mut unserved = self.admit_subscriptions();
-        if self.input.is_canceled() {
-            return Attempt { delta: None, unprotectable_count };
-        }
         self.resume_shed_subscriptions(&mut unserved);
         // A moved edge could make a staged subscription wait for another retirement.
-        if !has_waiting_reservation && !self.has_prepared_edit {
+        if !has_waiting_reservation && !self.has_prepared_edit && !self.skips_improvements {
             self.release_pool_relays();
             self.optimize_trees();
         }

@@ -147,7 +147,7 @@ impl Draft<'_> {
         step_count: usize,
         search: &mut UpgradeSearch,
     ) -> Option<StreamIndex> {
-        let (current, _) = self.find_request_node(request).filter(|_| !self.input.is_canceled())?;
+        let (current, _) = self.find_request_node(request)?;
         let key = (self.streams[current].id.track, request.host);
         let preparation_count = (self.find_preparation_count(request))
             .filter(|_| Some(request.get_quality_rank()) > search.lowest_rank);
@@ -336,6 +336,10 @@ impl Draft<'_> {
         let mut removed_hosts = vec![];
         let mut next_host = Some(host);
         while let Some(host) = next_host {
+            // The repair has added a removed relay again, as it would after each further removal.
+            if removed_hosts.contains(&host) {
+                return false;
+            }
             removed_hosts.extend(self.remove_subscriber(stream, host, Some(supplier)));
             let hosts = self.streams[stream].tree.list_unprotected_hosts();
             next_host = hosts.into_iter().rfind(|host| !unprotected_hosts.contains(host));

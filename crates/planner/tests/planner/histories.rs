@@ -34,7 +34,7 @@ fn generate_parameters() -> impl Strategy<Value = Parameters> {
     })
 }
 
-fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<HostMeasurement>>) {
+pub fn apply_random_event(session: &mut Session, initial: &BTreeMap<HostId, Arc<HostMeasurement>>) {
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(session.random.random());
     let host = *initial.keys().choose(&mut random).unwrap();
     let performer = HostId(host.0 % session.parameters.performer_count);

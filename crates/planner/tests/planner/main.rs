@@ -11,6 +11,7 @@ mod relay_nodes;
 mod relay_selection;
 mod renditions;
 mod slots;
+mod tight_shows;
 mod transitions;
 mod validation;
 

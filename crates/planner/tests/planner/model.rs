@@ -247,8 +247,8 @@ impl Session {
         });
         let mut names = Vec::from_iter(tracks.map(|track| track.name.clone()));
         let slots = &mut self.manifest.hosts.get_mut(&host).unwrap().layout.slots;
-        let scales = &self.parameters.slot_scales[slots.len()..];
-        slots.extend(scales.iter().map(|scale| create_slot(None, *scale)));
+        let scales = self.parameters.slot_scales.iter().skip(slots.len());
+        slots.extend(scales.map(|scale| create_slot(None, *scale)));
         for slot in slots.iter_mut() {
             slot.source.take_if(|name| swaps_slots || !names.contains(name));
             names.retain(|name| slot.source.as_ref() != Some(name));

@@ -1,9 +1,8 @@
 //! Calls `rust_h264`, and detects the truncated frames that it accepts. See `journal/codec-choice.md`.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
-
 use anyhow::{Context, anyhow, bail, ensure};
 use rust_h264::decoder::Decoder;
+use trackmesh_protocol::panic_guard::catch_panic;
 use trackmesh_protocol::stage::PictureSize;
 
 use crate::picture::{Picture, PictureView, SUBSAMPLING};
@@ -22,7 +21,7 @@ pub(super) fn decode_picture(
 ) -> anyhow::Result<Picture> {
     for unit in rust_h264::nal::parse_annex_b(access_unit) {
         // In builds with overflow checks, a motion vector that reads the suffix panics.
-        let result = catch_unwind(AssertUnwindSafe(|| decoder.decode_nal(&unit)));
+        let result = catch_panic(|| decoder.decode_nal(&unit));
         result.map_err(|_| anyhow!("a slice has a value that is out of range"))??;
     }
     let frame = decoder.flush().context("the frame has no picture")?;

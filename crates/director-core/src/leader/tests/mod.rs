@@ -5,6 +5,7 @@ mod fences;
 mod liveness;
 mod planning;
 mod pool;
+mod random_requests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -458,3 +458,39 @@ fn new_leader_keeps_the_plan_for_the_last_measurement_of_a_silent_host() {
         assert_eq!(cluster.replica.get_session().plan, expected, "case_index={case_index}");
     }
 }
+
+#[test]
+fn a_panic_of_the_planner_is_reported_and_the_fallback_serves_the_change() {
+    let mut cluster = Cluster::new(4);
+    cluster.replica.change_manifest(create_subscribe_operations());
+    let outcome = cluster.poll_plan_job().unwrap().run_with_fallback(|_| panic!("defect"));
+    let error = cluster.leader.handle_plan_outcome(cluster.now, outcome).unwrap_err();
+    assert_eq!(error.to_string(), "the planner panicked: defect");
+    cluster.run_leader();
+    assert_eq!(cluster.count_served_subscriptions(), 4);
+}
+
+#[test]
+fn failed_runs_keep_the_plan_and_back_off_until_the_manifest_changes() {
+    let mut cluster = Cluster::new(4);
+    let expected = cluster.replica.get_session().plan.clone();
+    cluster.replica.change_manifest(create_subscribe_operations());
+    let mut run_times_s = Vec::new();
+    for elapsed_ms in (0..50_000).step_by(STEP_MS as usize) {
+        cluster.now += Duration::from_millis(STEP_MS);
+        cluster.run_hosts();
+        if let Some(mut job) = cluster.poll_plan_job() {
+            // Both planners panic on a measurement without a member.
+            job.measurements.insert(HostId(99), Default::default());
+            cluster.leader.handle_plan_outcome(cluster.now, job.run()).unwrap_err();
+            run_times_s.push(elapsed_ms / 1000);
+        }
+    }
+    assert_eq!(run_times_s, [0, 1, 3, 7, 15, 31, 47]);
+    assert_eq!(cluster.replica.get_session().plan, expected);
+    cluster
+        .replica
+        .change_manifest(json!([{"op": "subscribe", "host": "h2", "track": "h3/audio"}]));
+    cluster.advance_ms(1100);
+    assert_eq!(cluster.count_served_subscriptions(), 5);
+}

@@ -1,0 +1,38 @@
+# Containing loops and panics
+
+One valid show made the planner [loop on each successive leader](bugs/planner-loop.md), and a closed connection [aborted a replica](bugs/canceled-dry-run.md).
+Both are fixed at their causes. This entry is about the next such defect, which should cost one request or session and not the group.
+
+## Panics
+
+| Option | Consequence |
+|---|---|
+| `panic = "abort"`, as before | A defect that one input reveals ends each replica that meets the input |
+| Unwind everywhere | A process that has lost one task looks healthy, and nobody replaces it |
+| Plan in a child process | Also bounds memory, but copies the session for each of up to 20 runs a second. Not built |
+| Unwind, with a hook that aborts outside `catch_panic` (chosen) | The development profile now aborts too, where it had only ended the task |
+
+A guard surrounds only work whose state is discarded: a planner run, a dry run, the trial of a command, and audio and video libraries.
+
+A committed entry that panics still aborts. Skipping it would let a corrected release replay the log to another state.
+
+## Loops
+
+A timeout would make plans depend on the machine, and the simulator irreproducible. The planner counts edits of trees instead, because every loop
+that no collection bounds edits a tree in each iteration. The count of a run, in 18,000 random tight shows of 6 to 15 hosts and some of up to 246:
+
+| Hosts | Subscriptions | Most edits | Limit |
+|--:|--:|--:|--:|
+| 14 | 76 | 81,000 | 3,520,000 |
+| 122 | 318 | 1,480,000 | 8,360,000 |
+| 141 | 3,760 | 3,141,000 | 77,200,000 |
+
+The known loop reaches its limit after 1.1 s of CPU time in the development build. In a session of thousands of subscriptions, that would take half a minute or more.
+
+The limit alone would not bound memory usefully: each committed inner transaction left its own copy of the tree in the undo log. The outer transaction now keeps only the
+first copy of each tree, and the looping test process peaks at 6.5 MB instead of growing by 130 MiB/s.
+
+After a failure, the leader plans without upgrades, optimization and retries, which are the parts with the deepest searches. So a session still gets repairs and new subscriptions.
+An invalid delta, which used to leave the session without plans, takes the same path.
+
+A cancellation unwinds at the same counter. That replaces five checks, each of which left a partial result.
