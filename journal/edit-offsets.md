@@ -43,3 +43,5 @@ The replicas follow the latest time that a majority of their system clocks has r
 A host slews toward them by 50 ms a second, steps forward if it is over 5 s behind, and never steps back. After a pause or a jump of its monotonic clock of over 500 ms,
 it publishes nothing until a director or a peer has told it the time, for at most 1 s. An edit's `offset_us` holds in real time within half
 the publisher's round trip to the directors.
+
+Since then, a host [steps forward from a lag of 100 ms](bugs/pause-at-join-makes-scheduled-blank-late.md).

@@ -53,3 +53,5 @@ A request for the time whose round trip is measured would tell the two apart, do
 A replica with a gap of over 1 s now sends the time that it would have after a pause. A delay only moves the receiver's clock forward, so a claim
 that leads that clock proves a jump. A majority's refutations end the gap; they replace the guess that reports at regular intervals are current.
 Jumps of 1 s, 3 s and 1 h leave an error of under 1 ms. A jump of under 1 s, less the time since the last reading, still counts.
+
+[A later fix](short-clock-jump-makes-clear-early.md) lowered that limit to 150 ms.

@@ -92,6 +92,11 @@ impl<Id: Ord> GroupClock<Id> {
         self.session_clock.observe_lower_bound(now, timestamp);
     }
 
+    /// Returns whether a majority of several voters has reported recently.
+    pub fn has_peer_majority(&self) -> bool {
+        self.voter_count > 1 && self.unix_clock.is_some()
+    }
+
     /// Returns the Unix time that a majority has reached, if one has reported.
     pub fn get_unix_time(&self, now: MonotonicTime) -> Option<SessionTimestamp> {
         self.unix_clock.map(|clock| clock.get_timestamp(now))

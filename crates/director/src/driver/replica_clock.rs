@@ -1,5 +1,5 @@
 //! Keeps a gain of this machine's monotonic clock out of the session clock, which all replicas take
-//! from the most advanced one and never set back. See `journal/bug-one-replica-moves-session-clock.md`.
+//! from the most advanced one and never set back. See `journal/bugs/one-replica-moves-session-clock.md`.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,11 +15,17 @@ use crate::consensus::ReplicaId;
 const MAX_GAIN_DIVISOR: i64 = 2000;
 /// Covers the time between the readings of the two clocks.
 const MAX_ALLOWANCE_US: i64 = 5000;
+/// Read the clock at least this often.
+pub(super) const READING_INTERVAL: Duration = Duration::from_millis(50);
 /// A longer time between two readings is a pause or a jump.
-const MAX_READING_GAP_US: i64 = 1_000_000;
+const MAX_READING_GAP_US: i64 = 150_000;
+/// The delay of a report can exceed a gap up to this length, so the voters decide on its claim.
+const MAX_SHORT_GAP_US: i64 = 1_000_000;
+/// Short pauses are common, so a short gap that no voter refutes within this time counts as one.
+const REFUTATION_TIMEOUT: Duration = Duration::from_millis(600);
 /// The hardware clock may measure a suspend in whole seconds.
 const SUSPEND_RESOLUTION_US: i64 = 1_000_000;
-/// A gap was a pause if the other clocks have advanced by its length, less this.
+/// A long gap was a pause if the other clocks have advanced by its length, less this.
 const MAX_VERIFICATION_ERROR_US: u64 = 600_000;
 /// A claim that leads the clock of its receiver by more is false.
 const MAX_CLAIM_LEAD_US: u64 = 50_000;
@@ -30,6 +36,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct ClockClaim {
     detected_at: MonotonicTime,
+    length_us: i64,
     timestamp: SessionTimestamp,
 }
 
@@ -51,8 +58,22 @@ struct UnverifiedGap {
     lead_us: Option<i64>,
     /// False after a suspend, which the hardware clock may measure in whole seconds.
     is_exact: bool,
+    /// Includes the earlier gaps that were still unverified.
+    length_us: i64,
     detected_at: MonotonicTime,
+    confirmers: BTreeSet<ReplicaId>,
     refuters: BTreeSet<ReplicaId>,
+}
+
+impl UnverifiedGap {
+    /// Consecutive gaps have one `detected_at`, because that time omits them.
+    fn is_claimed_by(&self, claim: ClockClaim) -> bool {
+        (claim.detected_at, claim.length_us) == (self.detected_at, self.length_us)
+    }
+
+    fn is_short(&self) -> bool {
+        self.is_exact && self.length_us <= MAX_SHORT_GAP_US
+    }
 }
 
 pub(super) struct ReplicaClock {
@@ -82,14 +103,17 @@ impl ReplicaClock {
         self.allowance_us = (limit_us - counted_us).clamp(0, MAX_ALLOWANCE_US);
         let suspended_us = sample.boot_us - last.boot_us - elapsed_us;
         let is_exact = suspended_us < SUSPEND_RESOLUTION_US;
-        if counted_us <= MAX_READING_GAP_US && is_exact {
+        let max_gap_us =
+            if self.group.has_peer_majority() { MAX_READING_GAP_US } else { MAX_SHORT_GAP_US };
+        if counted_us <= max_gap_us && is_exact {
             self.now.0 += counted_us;
         } else {
             let gap_us = if is_exact { counted_us } else { counted_us + suspended_us };
             let earlier_gap = self.gap.iter().map(|gap| gap.paused_clock.get_timestamp(self.now));
             let timestamp = earlier_gap.fold(self.group.get_timestamp(self.now), Ord::max);
             let timestamp_us = timestamp.0.saturating_add_signed(gap_us);
-            let is_exact = is_exact && self.gap.is_none();
+            let is_exact = is_exact && self.gap.as_ref().is_none_or(|gap| gap.is_exact);
+            let length_us = gap_us + self.gap.as_ref().map_or(0, |gap| gap.length_us);
             let unix_time = self.group.get_unix_time(self.now);
             let lead_us = match &self.gap {
                 Some(gap) => gap.lead_us,
@@ -98,9 +122,15 @@ impl ReplicaClock {
                 }
             };
             let paused_clock = SessionClock::new(self.now, SessionTimestamp(timestamp_us));
-            let (detected_at, refuters) = (self.now, BTreeSet::new());
-            self.gap =
-                Some(UnverifiedGap { paused_clock, lead_us, is_exact, detected_at, refuters });
+            self.gap = Some(UnverifiedGap {
+                paused_clock,
+                lead_us,
+                is_exact,
+                length_us,
+                detected_at: self.now,
+                confirmers: BTreeSet::new(),
+                refuters: BTreeSet::new(),
+            });
         }
         self.verify_gap();
         self.now
@@ -118,9 +148,10 @@ impl ReplicaClock {
     }
 
     pub fn create_claim(&self) -> Option<ClockClaim> {
-        let UnverifiedGap { paused_clock, detected_at, .. } = self.gap.as_ref()?;
+        let UnverifiedGap { paused_clock, detected_at, length_us, .. } = self.gap.as_ref()?;
         Some(ClockClaim {
             detected_at: *detected_at,
+            length_us: *length_us,
             timestamp: paused_clock.get_timestamp(self.now),
         })
     }
@@ -130,6 +161,27 @@ impl ReplicaClock {
             && self.group.get_timestamp(self.now).0 + MAX_CLAIM_LEAD_US < claim.timestamp.0
     }
 
+    /// A pause of this replica's own counts, so that a majority can confirm a common pause.
+    pub fn confirms_claim(&mut self, claim: ClockClaim) -> bool {
+        let paused = self.create_claim().map(|own| own.timestamp).unwrap_or_default();
+        self.group.get_timestamp(self.now).max(paused).0 + MAX_CLAIM_LEAD_US >= claim.timestamp.0
+    }
+
+    pub fn handle_confirmation(
+        &mut self,
+        voters: &BTreeSet<ReplicaId>,
+        sender: ReplicaId,
+        claim: ClockClaim,
+    ) {
+        let confirmed = self.gap.take_if(|gap| {
+            gap.confirmers.extend(gap.is_claimed_by(claim).then_some(sender));
+            gap.is_short() && 2 * gap.confirmers.intersection(voters).count() > voters.len()
+        });
+        if let Some(gap) = confirmed {
+            self.group.observe_lower_bound(self.now, gap.paused_clock.get_timestamp(self.now));
+        }
+    }
+
     pub fn handle_refutation(
         &mut self,
         voters: &BTreeSet<ReplicaId>,
@@ -137,7 +189,7 @@ impl ReplicaClock {
         claim: ClockClaim,
     ) {
         self.gap.take_if(|gap| {
-            gap.refuters.extend((claim.detected_at == gap.detected_at).then_some(sender));
+            gap.refuters.extend(gap.is_claimed_by(claim).then_some(sender));
             2 * gap.refuters.intersection(voters).count() > voters.len()
         });
     }
@@ -148,13 +200,25 @@ impl ReplicaClock {
         let unix_reading_us = (self.group.get_unix_time(self.now).zip(gap.lead_us))
             .map_or(0, |(unix_time, lead_us)| unix_time.0.saturating_add_signed(lead_us));
         let reading_us = self.group.get_timestamp(self.now).0.max(unix_reading_us);
-        let resolution_us = if gap.is_exact { 0 } else { SUSPEND_RESOLUTION_US.cast_unsigned() };
-        if reading_us + MAX_VERIFICATION_ERROR_US.max(resolution_us) >= expected.0 {
+        let max_error_us = match gap.is_exact {
+            _ if gap.is_short() => MAX_CLAIM_LEAD_US,
+            true => MAX_VERIFICATION_ERROR_US,
+            false => SUSPEND_RESOLUTION_US.cast_unsigned(),
+        };
+        let is_unrefuted = gap.is_short()
+            && gap.refuters.is_empty()
+            && self.now - gap.detected_at > REFUTATION_TIMEOUT;
+        if reading_us + max_error_us >= expected.0 || is_unrefuted {
             let timestamp_us = if gap.is_exact { expected.0 } else { reading_us.min(expected.0) };
             self.group.observe_lower_bound(self.now, SessionTimestamp(timestamp_us));
         } else {
             self.gap = Some(gap);
         }
+    }
+
+    /// Returns whether the voters are to decide on the claim at once.
+    pub fn has_short_gap(&self) -> bool {
+        self.gap.as_ref().is_some_and(UnverifiedGap::is_short)
     }
 
     /// Returns false while the session clock may be behind by a pause of this process.
@@ -233,6 +297,12 @@ mod tests {
                     let report = ClockReport { unix_time, session_time: Some(session_time) };
                     clocks[receiver].handle_report(&voters, ReplicaId(sender as u64), report);
                     if let Some(claim) = clocks[sender].create_claim()
+                        && clocks[receiver].confirms_claim(claim)
+                    {
+                        let id = ReplicaId(receiver as u64);
+                        clocks[sender].handle_confirmation(&voters, id, claim);
+                    }
+                    if let Some(claim) = clocks[sender].create_claim()
                         && clocks[receiver].refutes_claim(claim)
                     {
                         clocks[sender].handle_refutation(
@@ -260,6 +330,26 @@ mod tests {
             let add_jump = |time_us| time_us + if time_us > 10_000_000 { jump_us } else { 0 };
             let error_us = measure_max_error_us(|time_us| Some([add_jump(time_us); 2]));
             assert!(error_us < 1000, "jump_us={jump_us} error_us={error_us}");
+        }
+    }
+
+    #[test]
+    fn short_jumps_of_one_monotonic_clock_do_not_move_the_session_clock() {
+        for jump_us in [110_000, 300_000, 700_000, 880_000] {
+            let add_jumps = |time_us: i64| time_us + (time_us / 2_100_000).min(10) * jump_us;
+            let error_us = measure_max_error_us(|time_us| Some([add_jumps(time_us); 2]));
+            // The replica also omits the real time since its previous reading, until the next report.
+            assert!(error_us <= STEP_US, "jump_us={jump_us} error_us={error_us}");
+        }
+    }
+
+    #[test]
+    fn short_pauses_count_also_during_a_partition() {
+        for partition_us in [0..0, 9_000_000..60_000_000] {
+            let error_us = measure_with_partition(partition_us, |time_us| {
+                (time_us % 5_000_000 < 4_600_000 || time_us > 50_000_000).then_some([time_us; 2])
+            });
+            assert!(error_us < 1000, "error_us={error_us}");
         }
     }
 

@@ -13,7 +13,7 @@ use trackmesh_director_core::{
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::HostReport;
 
-use super::replica_clock::ClockClaim;
+use super::replica_clock::{ClockClaim, READING_INTERVAL};
 use super::{Driver, read_unix_time};
 use crate::consensus::{Consensus, ReplicaId, ReplicaMessage};
 
@@ -41,6 +41,8 @@ pub(super) enum DriverMessage {
     CountSilentHosts,
     /// From the replica that received a pool machine's heartbeat to all.
     MachineReport(MachineReport),
+    /// The reply to a claim that the receiver's clock has reached.
+    ClockConfirmation(ClockClaim),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -108,12 +110,10 @@ pub(super) async fn route_messages(
                     .record_report(driver.get_monotonic_time(), report);
             }
             Ok(DriverMessage::Clock(report)) => handle_clock_report(&driver, sender, report),
-            Ok(DriverMessage::ClockClaim(claim)) => {
-                // Until it has started, a replica has no session time with which to compare.
-                if driver.is_started() && driver.lock_clock().0.refutes_claim(claim) {
-                    let message = DriverMessage::ClockRefutation(claim);
-                    driver.inner.consensus.send_message(sender, encode_wire(&message));
-                }
+            Ok(DriverMessage::ClockClaim(claim)) => answer_clock_claim(&driver, sender, claim),
+            Ok(DriverMessage::ClockConfirmation(claim)) => {
+                let voters = list_voters(&driver.inner.consensus);
+                driver.lock_clock().0.handle_confirmation(&voters, sender, claim);
             }
             Ok(DriverMessage::ClockRefutation(claim)) => {
                 let voters = list_voters(&driver.inner.consensus);
@@ -174,7 +174,29 @@ pub(super) async fn broadcast_clock(driver: Driver) {
         broadcast_clock_report(&driver);
         let interval =
             if driver.is_started() { CLOCK_BROADCAST_INTERVAL } else { STARTUP_BROADCAST_INTERVAL };
-        tokio::time::sleep(interval).await;
+        let deadline = tokio::time::Instant::now() + interval;
+        loop {
+            tokio::time::sleep(READING_INTERVAL).await;
+            if driver.lock_clock().0.has_short_gap() || tokio::time::Instant::now() >= deadline {
+                break;
+            }
+        }
+    }
+}
+
+/// The report gives a replica whose claim is false the time that has really passed.
+fn answer_clock_claim(driver: &Driver, sender: ReplicaId, claim: ClockClaim) {
+    // Until it has started, a replica has no session time with which to compare.
+    if !driver.is_started() {
+        return;
+    }
+    let mut messages = vec![create_clock_message(driver)];
+    let (mut clock, _) = driver.lock_clock();
+    messages.extend(clock.confirms_claim(claim).then_some(DriverMessage::ClockConfirmation(claim)));
+    messages.extend(clock.refutes_claim(claim).then_some(DriverMessage::ClockRefutation(claim)));
+    drop(clock);
+    for message in messages {
+        driver.inner.consensus.send_message(sender, encode_wire(&message));
     }
 }
 

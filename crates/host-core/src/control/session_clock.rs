@@ -8,9 +8,10 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds}
 
 /// The clock runs at most 1/20 fast or slow.
 const SLEW_DIVISOR: i64 = 20;
-/// A clock that is further behind steps forward, because slewing would take over 100 s. The
-/// monotonic clock stops while the machine is suspended, so the lag can be hours.
-const MAX_SLEWED_LAG_US: i64 = 5_000_000;
+/// A clock that an exchange proves to be further behind steps forward, because each scheduled edit
+/// would start late by the lag. A `Welcome` may have waited, and the monotonic clock stops while the
+/// machine is suspended.
+const MAX_SLEWED_LAG_US: i64 = 100_000;
 const SAMPLE_COUNT: usize = 16;
 /// A slower exchange is dominated by one-way queueing, so its midpoint means nothing.
 const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
@@ -33,6 +34,16 @@ struct UnverifiedGap {
     deadline: MonotonicTime,
 }
 
+/// A gap that one peer's time has shown to be a jump. That peer's clock may lag.
+#[derive(Clone, Copy)]
+struct RevertedGap {
+    ended_at: MonotonicTime,
+    /// The offset if the gap was a pause.
+    paused_offset_us: i64,
+    /// A peer's offset from this on shows a pause.
+    threshold_us: i64,
+}
+
 /// The range in which one exchange places the director's clock minus the monotonic clock.
 #[derive(Clone, Copy)]
 struct OffsetBounds {
@@ -53,6 +64,7 @@ pub(crate) struct SessionClock {
     /// When a short jump was taken back, and the least offset that the earlier readings allowed then.
     min_offset: Option<(MonotonicTime, i64)>,
     gap: Option<UnverifiedGap>,
+    reverted_gap: Option<RevertedGap>,
     has_new_gap: bool,
 }
 
@@ -69,6 +81,7 @@ impl SessionClock {
             last_verified_us: timestamp.0.into(),
             min_offset: None,
             gap: None,
+            reverted_gap: None,
             has_new_gap: false,
         }
     }
@@ -156,6 +169,7 @@ impl SessionClock {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
+        self.reverted_gap = None;
 
         let best = self.find_best_sample().unwrap_or(sample);
         self.start_offset_us = self.get_slewed_offset(now);
@@ -182,7 +196,8 @@ impl SessionClock {
             };
     }
 
-    /// Records that a peer read `timestamp` after `sent_at`. It only decides an unverified gap.
+    /// Records that a peer read `timestamp` after `sent_at`. It only decides a gap, which was a
+    /// pause if any peer's clock has advanced with it.
     pub fn record_peer_exchange(
         &mut self,
         now: MonotonicTime,
@@ -190,12 +205,26 @@ impl SessionClock {
         timestamp: SessionTimestamp,
     ) {
         self.handle_timeout(now);
+        let shows_pause = |gap: &mut RevertedGap| {
+            gap.ended_at <= sent_at && compute_offset(timestamp, now) >= gap.threshold_us
+        };
+        if let Some(gap) = self.reverted_gap.take_if(shows_pause).filter(|_| self.gap.is_none()) {
+            (self.start_offset_us, self.target_offset_us) =
+                (gap.paused_offset_us, gap.paused_offset_us);
+        }
         let Some(gap) = self.gap.take_if(|gap| gap.ended_at <= sent_at) else { return };
         let (offset_us, min_offset_us) =
             (self.get_offset(now), compute_offset(gap.last_timestamp, now));
         let peer_offset_us = compute_offset(timestamp, sent_at.min(now));
         // After a pause, a smaller difference is the error of either clock.
-        if peer_offset_us < offset_us.midpoint(min_offset_us) {
+        let threshold_us = offset_us.midpoint(min_offset_us);
+        self.reverted_gap = None;
+        if peer_offset_us < threshold_us {
+            self.reverted_gap = Some(RevertedGap {
+                ended_at: gap.ended_at,
+                paused_offset_us: offset_us,
+                threshold_us,
+            });
             self.start_offset_us = peer_offset_us.max(min_offset_us);
             self.target_offset_us = self.start_offset_us;
             self.slew_started_at = now;
@@ -226,4 +255,25 @@ impl SessionClock {
 
 fn compute_offset(timestamp: SessionTimestamp, local_time: MonotonicTime) -> i64 {
     i64::try_from(timestamp.0).unwrap_or(i64::MAX).saturating_sub(local_time.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lagging_peer_does_not_turn_a_pause_into_a_jump() {
+        const START_US: u64 = 100_000_000;
+        let (now, pause_us) = (MonotonicTime(2_000_000), 2_000_000);
+        for (advances_us, expected_us) in
+            [([0, pause_us], pause_us), ([pause_us, 0], pause_us), ([0, 0], 0)]
+        {
+            let mut clock = SessionClock::new(MonotonicTime(0), SessionTimestamp(START_US));
+            for advance_us in advances_us {
+                clock.record_peer_exchange(now, now, SessionTimestamp(START_US + advance_us));
+            }
+            let expected = SessionTimestamp(START_US + expected_us);
+            assert_eq!(clock.get_verified_timestamp(now), Some(expected), "{advances_us:?}");
+        }
+    }
 }

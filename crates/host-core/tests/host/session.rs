@@ -61,8 +61,9 @@ fn the_session_clock_slews_after_the_director_steps_back() {
 }
 
 #[test]
-fn the_session_clock_steps_forward_only_if_it_is_far_behind() {
-    assert_eq!(measure_clock_advance(1_000_000), [0, 1_050_000, 31_000_000]);
+fn the_session_clock_steps_forward_if_it_is_over_100_ms_behind() {
+    assert_eq!(measure_clock_advance(100_000), [0, 1_050_000, 30_100_000]);
+    assert_eq!(measure_clock_advance(1_000_000), [1_000_000, 2_000_000, 31_000_000]);
     assert_eq!(measure_clock_advance(3_600_000_000), [3_600_000_000, 3_601_000_000, 3_630_000_000]);
 }
 
