@@ -163,6 +163,8 @@ fn write_output(
         output.handle_frame(*now, *stream_index, &metadata, payload).ok();
         bytes.extend(output.take_output(*now));
     }
+    output.release_held_frames();
+    bytes.extend(output.take_output(frames[frames.len() - 1].now));
     bytes
 }
 

@@ -128,6 +128,9 @@ fn an_output_without_the_silent_frames_keeps_the_time_and_the_level_of_each_word
                 let metadata = FrameMetadata { silent: verdicts[index], ..build_metadata(now) };
                 output.handle_frame(now, 0, &metadata, &frame.payload).unwrap();
             }
+            if !has_successor {
+                output.release_held_frames();
+            }
             stream.extend(output.take_output(now));
         }
         assert!(omitted_count > frames.len() / 3, "encoder={encoder:?}");

@@ -135,6 +135,12 @@ impl MpegTsOutput {
         }
     }
 
+    /// Ends the wait of each track's last frame for its successor.
+    #[cfg(test)]
+    pub(crate) fn release_held_frames(&mut self) {
+        self.streams.iter_mut().for_each(OutputStream::release_held_frame);
+    }
+
     fn write_frames(&mut self, stream_index: usize) {
         if let Some(codec) = self.streams[stream_index].find_codec() {
             self.declare_stream(stream_index, codec);

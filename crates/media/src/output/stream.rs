@@ -61,6 +61,8 @@ pub(super) struct OutputStream {
     clock_lag_us: i64,
     /// The recovery point at which video has resumed, while B-frames that precede it may follow.
     recovered_at_us: Option<i64>,
+    /// The latest AAC frame. It waits for its successor, whose time its transform window covers.
+    held_frame: Option<OutputFrame>,
     pub frames: Vec<OutputFrame>,
 }
 
@@ -83,6 +85,7 @@ impl OutputStream {
             newest_us: 0,
             clock_lag_us: 0,
             recovered_at_us: None,
+            held_frame: None,
             frames: Vec::new(),
         }
     }
@@ -105,6 +108,9 @@ impl OutputStream {
     ) -> Result<Codec, WithholdReason> {
         let timestamp_us = metadata.timestamp_us.0.min(i64::MAX.cast_unsigned() / 2).cast_signed();
         self.clock_lag_us = (now_us - timestamp_us - i64::from(metadata.delay_us)).max(0);
+        if metadata.edits.removes_payload() {
+            self.silence_held_frame();
+        }
         if self.follows_silence && !metadata.gap {
             self.fill_omitted_time(timestamp_us);
         }
@@ -170,6 +176,7 @@ impl OutputStream {
         let codec = codec.ok_or(WithholdReason::UnsupportedPayload)?;
         let Some((format, template)) = conversion else {
             self.write_sound(timestamp_us, codec, payload.clone());
+            self.held_frame = self.frames.pop_if(|_| codec == Codec::Aac);
             return Ok(codec);
         };
         let mut converter = (converter.filter(|it| it.is_continued_by(format, timestamp_us)))
@@ -184,6 +191,21 @@ impl OutputStream {
         }
         (self.converter, self.is_filling) = (Some(converter), false);
         Ok(codec)
+    }
+
+    pub fn release_held_frame(&mut self) {
+        self.frames.extend(self.held_frame.take());
+    }
+
+    /// A decoder would play the start of a muted frame from the second half of the held one.
+    fn silence_held_frame(&mut self) {
+        if let Some(OutputFrame { frame, .. }) = &mut self.held_frame {
+            match Filler::from_audio_frame(&frame.payload) {
+                Some(mut filler) => frame.payload = filler.take_frame(),
+                None => self.held_frame = None,
+            }
+            self.noise = BackgroundNoise::default();
+        }
     }
 
     /// Continues the noise of a silent frame up to the next frame, which is at `end_us`.
@@ -318,6 +340,7 @@ impl OutputStream {
         let presentation_time_us = time_us.max(decode_time_us);
         let frame =
             SourceFrame { stream_index: self.index, presentation_time_us, decode_time_us, payload };
+        self.release_held_frame();
         self.frames.push(OutputFrame { codec, keyframe, frame });
     }
 }

@@ -46,6 +46,7 @@ fn send_frames(kind: TrackKind, operation: EditOperation, frames: &str) -> Vec<S
         let is_withheld = frame.ends_with('*') && !is_applied;
         assert_eq!(result == Err(WithholdReason::Edited(edit.id)), is_withheld);
     }
+    output.release_held_frames();
     select_frames(demux_output(&mut output, 0))
 }
 
@@ -87,11 +88,24 @@ fn pictures_that_the_publisher_masked_or_cropped_pass() {
 fn edited_audio_and_the_frame_after_it_are_withheld() {
     // The gain cannot be applied, because the body of these frames is not AAC.
     let gain = EditOperation::Gain { gain_db: -20.0 };
-    for (operation, frames) in
-        [(gain, "A0 A1* A2* A3 A4"), (EditOperation::Mute, "A0 X1* X2* A3 A4")]
-    {
-        assert_eq!(list_indices(&send_frames(TrackKind::Audio, operation, frames)), [0, 4]);
+    assert_eq!(list_indices(&send_frames(TrackKind::Audio, gain, "A0 A1* A2* A3 A4")), [0, 4]);
+}
+
+#[test]
+fn the_aac_frames_before_and_after_a_mute_are_withheld() {
+    for (frames, expected) in [("A0 A1 X2* A3 A4", [0, 4]), ("A0 A1 X3* A4 A5", [0, 5])] {
+        let output = send_frames(TrackKind::Audio, EditOperation::Mute, frames);
+        assert_eq!(list_indices(&output), expected, "frames={frames:?}");
     }
+}
+
+#[test]
+fn an_aac_frame_without_a_successor_is_written_before_its_presentation_time() {
+    let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
+    let (metadata, payload) = (build_frame_metadata(25), build_payload(Codec::Aac, 10));
+    output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload).unwrap();
+    let end_us = 1_000_000 + PRESENTATION_DELAY_US as u64 - IDLE_INTERVAL.as_micros() as u64;
+    assert_eq!(list_indices(&select_frames(demux_output(&mut output, end_us))), [25]);
 }
 
 /// Sends a keyframe at 1 s and then nothing, and calls `report_state` before each `take_output`.
