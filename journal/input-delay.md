@@ -47,7 +47,7 @@ and so got the mask again. The margin now covers delay at the start, so only the
 ## What remains
 
 - Delay beyond the stated bound, from an encoder's first frame on.
-- Two encoders alternate on a track, and one returns late by the difference of their starts, within 1 s. It has the other's times at the other's arrivals.
+- Two encoders alternate on a track, and one returns late by the difference of their starts, within 1 s, [after skipping over 4 s](bugs/alternating-encoders-hide-lateness.md).
 - An encoder with an arbitrary first time needs a confirmation after each of its restarts, on a track that has been cleared.
 - After an encoder that stopped below its successor's first time, that successor needs a restart or a confirmation. It sends what the first would send after a stall that lost those frames.
   At first no restart helped, because only a verified encoder raised the bound. Now each does, and a start is recognized only at its first frame, or an encoder would verify itself.

@@ -95,7 +95,7 @@ impl PublishedTrack {
         &mut self,
         context: &SendContext,
         input: usize,
-        SubmittedFrame { metadata, payload, annotations, .. }: &SubmittedFrame,
+        submitted @ SubmittedFrame { metadata, payload, annotations, .. }: &SubmittedFrame,
         timestamp: SessionTimestamp,
     ) -> (u64, PayloadKind) {
         let now = context.links.now;
@@ -122,9 +122,15 @@ impl PublishedTrack {
             stream.gate.close();
         }
         let changes_source = annotations.starts_connection || is_derived;
+        let has_stale_references = self.detect_stale_references(input, submitted, kind, timestamp);
+        let stream = &mut self.streams[input];
         let follows_loss = std::mem::take(&mut stream.has_input_loss)
+            || has_stale_references
             || annotations.follows_loss
             || changes_source && !metadata.keyframe && Some(sequence) > stream.last_sent_sequence;
+        if has_stale_references {
+            stream.gate.record_hidden_frame();
+        }
         if follows_loss || annotations.starts_connection {
             stream.stage.invalidate_references();
         }

@@ -20,6 +20,7 @@ mod stage_jobs;
 mod stage_output;
 mod stage_report;
 mod stage_session;
+mod stale_references;
 mod stream;
 mod track;
 
@@ -74,6 +75,9 @@ pub struct PublishReceipt {
 pub struct FrameAnnotations {
     /// The source has lost or withheld a frame since its previous one, so this one gets `gap`.
     pub follows_loss: bool,
+    /// If pictures may be missing before this one without a sign, the age of the oldest picture from
+    /// which a decoder would then predict by mistake.
+    pub stale_reference_age: Option<Duration>,
     /// No earlier frame of this source was published, so its format may be another.
     pub starts_connection: bool,
     /// Is sent in place of a payload that an edit removes, and must reveal only its format.

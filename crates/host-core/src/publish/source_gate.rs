@@ -21,7 +21,9 @@ pub(super) struct SourceGate {
     /// The greatest timestamp since the latest IDR picture.
     pub newest_timestamp: Option<SessionTimestamp>,
     /// Whether an edit has touched the frames since the latest keyframe.
-    is_group_edited: bool,
+    pub is_group_edited: bool,
+    /// The earliest capture of an edited picture from which the stage may predict by mistake.
+    pub stale_capture: Option<SessionTimestamp>,
     /// The timestamp of the latest keyframe, if an edit has touched the group before it. A later frame
     /// with an earlier timestamp may be predicted from that group, as in H.265 and MPEG-2.
     open_group_start: Option<SessionTimestamp>,

@@ -83,6 +83,8 @@ pub struct Show {
     pub last_job: Option<StageJob>,
     errors: Vec<PublishError>,
     last_warning: Option<StageWarning>,
+    /// The index of a picture before which others may be missing.
+    ambiguous_index: Option<u64>,
 }
 
 impl Show {
@@ -117,6 +119,7 @@ impl Show {
             last_job: None,
             errors: Vec::new(),
             last_warning: None,
+            ambiguous_index: None,
         }
     }
 
@@ -142,9 +145,19 @@ impl Show {
             let timestamp_us = Some(self.get_timestamp(self.frame_count - position + offset));
             let metadata = PublishMetadata { keyframe: position == 0, timestamp_us };
             let payload = [0, 0, 1, if position == 0 { 0x65 } else { 0x41 }, b's'];
+            let stale_reference_age = (self.ambiguous_index == Some(self.frame_count))
+                .then_some(Duration::from_millis(INTERVAL_MS));
+            let annotations = FrameAnnotations { stale_reference_age, ..Default::default() };
             for input in self.inputs.clone() {
                 let (now, core) = (self.network.now, &mut self.network.hosts[0].core);
-                match core.publish_frame(now, "camera", input, metadata, &payload) {
+                match core.publish_annotated_frame(
+                    now,
+                    "camera",
+                    input,
+                    metadata,
+                    &payload,
+                    &annotations,
+                ) {
                     Ok(receipt) => self.last_warning = receipt.warning,
                     Err(error) => self.errors.push(error),
                 }
@@ -224,6 +237,23 @@ fn an_edit_replaces_the_source_from_its_group_of_b_frames_to_the_next_idr_pictur
         [1, 2].into_iter().for_each(|index| show.assert_no_gaps(index));
         assert!(show.network.hosts[2].frames.is_sorted_by_key(|it| it.metadata.timestamp_us));
         assert_eq!(show.errors, []);
+    }
+}
+
+#[test]
+fn a_pause_that_may_be_a_loss_of_edited_pictures_ends_their_group_at_the_clear() {
+    for (operation, ambiguous_index, expected) in [
+        (EditOperation::Blank, 5, "Sss_____.....Sss"),
+        (EditOperation::Blank, 8, "Sss_____.....Sss"),
+        (MASK, 5, "SssMmmmm.....Sss"),
+        (MASK, 2, "SssMmmmmeeeeeSss"),
+        (MASK, 10, "SssMmmmmeeeeeSss"),
+    ] {
+        let mut show = Show::start(false);
+        show.ambiguous_index = Some(ambiguous_index);
+        show.schedule_edit(operation, 3, 8);
+        show.publish_until(20);
+        assert_eq!(show.describe_pictures(1, 16), expected, "ambiguous_index={ambiguous_index}");
     }
 }
 

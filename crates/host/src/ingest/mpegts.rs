@@ -23,8 +23,13 @@ impl MpegTsIngest {
 
     /// An error ends the connection, and is recorded in its status.
     pub async fn handle_input(&mut self, bytes: &[u8]) -> Result<(), Problem> {
-        let events = self.demuxer.handle_input(bytes);
+        let events = self.demux_input(bytes);
         self.publish_events(events).await
+    }
+
+    fn demux_input(&mut self, bytes: &[u8]) -> Result<Vec<SourceEvent>, IngestError> {
+        self.demuxer.record_arrival(self.session.get_monotonic_time());
+        self.demuxer.handle_input(bytes)
     }
 
     /// Discards `chunks` until the host has joined, except their streams and decoder configuration.
@@ -36,7 +41,7 @@ impl MpegTsIngest {
         let mut streams = None;
         while host.get_manifest().await.is_err_and(|error| error == HostError::NotJoined) {
             let chunk = chunks.next().await.ok_or(HostError::NotJoined)??;
-            for event in self.demuxer.handle_input(&chunk).map_err(convert_ingest_error)? {
+            for event in self.demux_input(&chunk).map_err(convert_ingest_error)? {
                 self.session.discard_event(&event);
                 if matches!(event, SourceEvent::Streams(_)) {
                     streams = Some(event);
@@ -79,6 +84,7 @@ pub async fn receive_byte_stream(
         let chunk = chunk.inspect_err(|problem| ingest.session.record_error(problem))?;
         ingest.handle_input(&chunk).await?;
     }
+    ingest.demuxer.record_arrival(host.clock.now());
     let events = ingest.demuxer.finish_input();
     ingest.publish_events(Ok(events)).await
 }

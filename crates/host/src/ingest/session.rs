@@ -97,6 +97,9 @@ impl IngestSession {
                     self.pipeline.handle_progress(now, stream_index, decode_time_us);
                 }
             }
+            SourceEvent::Hold { stream_index, duration_us } => {
+                self.pipeline.handle_hold(stream_index, duration_us);
+            }
             SourceEvent::AssumedPause { stream_index, duration_us } => {
                 self.pipeline.handle_assumed_pause(stream_index, duration_us);
             }
@@ -166,6 +169,10 @@ impl IngestSession {
             _ => return,
         };
         self.host.report_refused_input(reason.clone());
+    }
+
+    pub fn get_monotonic_time(&self) -> MonotonicTime {
+        self.host.clock.now()
     }
 
     /// Sets whether the connection's status counts as open, while its transport continues.

@@ -223,6 +223,35 @@ fn pauses_of_any_length_are_no_losses_once_the_frame_rate_has_varied() {
     }
 }
 
+#[test]
+fn a_drop_that_wraps_frame_num_at_a_variable_frame_rate_names_the_stale_references() {
+    require_program!("ffmpeg");
+    for options in ["-bf 0 -refs 1", "-bf 0 -refs 3", "-bf 2 -b_strategy 0"] {
+        let clip = encode_clip(&format!(
+            "-an -t 6 -g 1000 {options} -fps_mode passthrough -vf select=not(eq(n\\,8))"
+        ));
+        let frames = select_frames(demux_frames(&clip));
+        for end_index in 31..100 {
+            let mut pipeline = IngestPipeline::default();
+            pipeline.set_streams(&[crate::codec::Codec::H264.into()], SessionTimestamp(0));
+            for index in (0..30).chain([end_index]) {
+                let frame = frames[index].clone();
+                let gap_us = frame.decode_time_us - frames[29].decode_time_us;
+                let now = SessionTimestamp((SESSION_START_US + frame.decode_time_us) as u64);
+                let frame = pipeline.handle_frame(now, frame).unwrap();
+                let age_us = frame.map(|it| it.stale_reference_age.map(|it| it.as_micros() as i64));
+                match age_us {
+                    _ if index < 30 => assert_eq!(age_us, Some(None)),
+                    // A drop of pictures to which none refers leaves the references intact.
+                    Some(None) => assert!(end_index < 33, "end_index={end_index} {options}"),
+                    Some(Some(age_us)) => assert!(age_us > gap_us - 200_000),
+                    None => {}
+                }
+            }
+        }
+    }
+}
+
 fn check_dropped_pictures(lost_count: i64) {
     let frames = select_frames(demux_frames(&encode_clip("-g 50 -bf 0 -pes_payload_size 0")));
     let start_us = frames.iter().find(|frame| frame.stream_index == 0).unwrap().decode_time_us;

@@ -9,13 +9,15 @@ use std::time::Duration;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::timeline::{MAX_ARRIVAL_AGE_US, MAX_JUMP_US, Point, Timeline};
-use super::verification::{VerifiedTimeline, find_verified_transit_us};
+use super::verification::VerifiedTimeline;
 use super::{IngestError, SourceFrame};
 
 /// A smaller decrease of a stream's time is jitter, and a larger one a restart.
 const MAX_JITTER_US: i64 = 100_000;
 /// Separates a frame from a predecessor that has an equal or later time.
 const MIN_INTERVAL_US: i64 = 100;
+/// Separates a postponed picture from its successor.
+const HELD_FRAME_LEAD_US: i64 = 2_000;
 /// A decode time that leads its presentation time by more is ignored.
 const MAX_DECODE_LEAD_US: i64 = 5_000_000;
 /// An independent stream that lags for longer is buffered by its encoder.
@@ -56,6 +58,10 @@ struct StreamClock {
     /// That of the timeline of the latest frame.
     is_verified: bool,
     earlier_timeline: Option<VerifiedTimeline>,
+    /// How long the demuxer has held the next frame, and the time of that frame's successor.
+    hold_us: i64,
+    successor_time_us: Option<i64>,
+    was_held_long: bool,
 }
 
 #[derive(Default)]
@@ -98,10 +104,7 @@ impl EncoderClock {
     pub fn find_verified_timeline(&self, stream_index: usize) -> Option<VerifiedTimeline> {
         let timeline = self.find_timeline(stream_index)?;
         let StreamClock { decode_time_us, earlier_timeline, .. } = self.streams[&stream_index];
-        if !timeline.is_verified {
-            return Some(earlier_timeline?.with_decode_time(decode_time_us));
-        }
-        Some(VerifiedTimeline::new(timeline.punctual_transit_us, decode_time_us))
+        Some(earlier_timeline.unwrap_or_default().follow_encoder(timeline, decode_time_us))
     }
 
     pub fn confirm_input(&mut self) {
@@ -110,11 +113,22 @@ impl EncoderClock {
     }
 
     pub fn record_progress(&mut self, now: SessionTimestamp, stream_index: usize, time_us: i64) {
+        self.streams.entry(stream_index).or_default().successor_time_us = Some(time_us);
         if let Some(timeline) =
             self.find_timeline_id(stream_index).and_then(|id| self.timelines.get_mut(&id))
         {
             timeline
                 .record_progress(Point { encoder_us: time_us, session_us: now.0.cast_signed() });
+        }
+    }
+
+    pub fn record_hold(&mut self, stream_index: usize, duration_us: i64) {
+        self.streams.entry(stream_index).or_default().hold_us = duration_us;
+    }
+
+    pub fn discard_hold(&mut self, stream_index: usize) {
+        if let Some(stream) = self.streams.get_mut(&stream_index) {
+            (stream.hold_us, stream.successor_time_us) = (0, None);
         }
     }
 
@@ -139,19 +153,30 @@ impl EncoderClock {
         let is_decode_time_valid =
             (0..MAX_DECODE_LEAD_US).contains(&(time_us - frame.decode_time_us));
         let encoder_us = if is_decode_time_valid { frame.decode_time_us } else { time_us };
+        let has_other_streams = (self.streams.iter())
+            .any(|(index, it)| *index != frame.stream_index && it.timeline_id.is_some());
+        let stream = self.streams.entry(frame.stream_index).or_default();
+        let hold_us = std::mem::take(&mut stream.hold_us);
+        let shift_us =
+            stream.postpone_held_frame([encoder_us, time_us], hold_us, has_other_streams);
+        let input = Point { encoder_us, session_us: now.0.cast_signed() - hold_us };
+        let (time_us, encoder_us) = (time_us + shift_us, encoder_us + shift_us);
         let arrival = Point { encoder_us, session_us: now.0.cast_signed() };
         let previous_id = self.streams.get(&frame.stream_index).and_then(|it| it.timeline_id);
         let timeline_id = self.select_timeline(frame.stream_index, arrival, order);
         let timeline = self.timelines.get_mut(&timeline_id).expect("the timeline has a stream");
         let stream = self.streams.entry(frame.stream_index).or_default();
-        let origin = self.discarded_origin.take().unwrap_or(timeline.origin);
+        let origin = if timeline.origin == arrival { input } else { timeline.origin };
+        let origin = self.discarded_origin.take().unwrap_or(origin);
         // After the first frame, `earlier_timeline` has the time of this encoder itself.
         let origin = (previous_id != Some(timeline_id)).then_some(origin);
         // The times of WHIP start with its offer.
         timeline.is_verified |= self.has_independent_streams;
+        let earlier = stream.earlier_timeline.unwrap_or_default();
+        timeline.is_ambiguous |= origin.is_some_and(|it| earlier.resumes_replaced_encoder(it));
         if !timeline.is_verified
-            && let Some(transit_us) =
-                find_verified_transit_us(origin, arrival, stream.earlier_timeline)
+            && !timeline.is_ambiguous
+            && let Some(transit_us) = earlier.find_verified_transit_us(origin, input)
         {
             timeline.is_verified = true;
             timeline.punctual_transit_us = timeline.punctual_transit_us.min(transit_us);
@@ -162,7 +187,7 @@ impl EncoderClock {
             stream.record_leading_arrival(arrival, timeline.is_late(arrival));
         }
         let is_stalled = self.has_independent_streams && is_lagging && stream.is_stalled(arrival);
-        let is_buffered = !is_stalled && timeline.record_arrival(arrival)?;
+        let is_buffered = !is_stalled && timeline.record_arrival(arrival, hold_us - shift_us)?;
         let mapped_us = timeline.map_time(time_us);
         let mut timestamp_us = stream.apply_late_range(time_us, mapped_us);
         if is_buffered && arrival.session_us - timestamp_us > MAX_ARRIVAL_AGE_US {
@@ -272,6 +297,24 @@ impl EncoderClock {
 }
 
 impl StreamClock {
+    /// Returns what to add to the times of a still picture that only its successor has released. It
+    /// then directly precedes that one, so it neither expires nor delays later frames. A hold that
+    /// recurs beside other streams counts as buffering instead, which keeps lip sync.
+    fn postpone_held_frame(
+        &mut self,
+        [encoder_us, presentation_us]: [i64; 2],
+        hold_us: i64,
+        has_other_streams: bool,
+    ) -> i64 {
+        let interval_us = self.successor_time_us.take().map_or(0, |time_us| time_us - encoder_us);
+        let shift_us = hold_us.min(interval_us - HELD_FRAME_LEAD_US);
+        // A picture that is presented later than it is decoded could pass its successors.
+        let is_held_long = presentation_us == encoder_us && shift_us > MAX_ARRIVAL_AGE_US;
+        let is_buffering =
+            std::mem::replace(&mut self.was_held_long, is_held_long) && has_other_streams;
+        if is_held_long && !is_buffering { shift_us } else { 0 }
+    }
+
     /// After an outage of all streams, the first old frame does not lag, but is not punctual either.
     fn record_leading_arrival(&mut self, arrival: Point, is_late: bool) {
         let offset_us = (self.last_punctual_arrival.map(Point::offset_us))

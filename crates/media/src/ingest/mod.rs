@@ -5,6 +5,7 @@ mod cadence;
 mod clock;
 mod mapping;
 mod pipeline;
+mod references;
 mod timeline;
 mod verification;
 
@@ -31,6 +32,11 @@ pub enum SourceEvent {
     Progress {
         stream_index: usize,
         decode_time_us: i64,
+    },
+    /// The stream's next frame began to arrive `duration_us` ago, and waited for proof of its end.
+    Hold {
+        stream_index: usize,
+        duration_us: i64,
     },
     /// The times of the stream's later frames include `duration_us` of pauses that may be delays.
     AssumedPause {

@@ -10,6 +10,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::cadence::CadenceDetector;
 use super::clock::{EncoderClock, FrameOrder};
+use super::references::ReferenceHistory;
 use super::timeline::{Point, Timeline};
 use super::verification::VerifiedTimeline;
 use super::{IngestError, IngestWarning, LossCause, SourceFrame, StreamDescription};
@@ -20,8 +21,8 @@ use crate::codec::h264::{AccessUnit, ParameterSetCache, PictureOrder, VideoForma
 const KEYFRAME_WAIT_WARNING_MS: u64 = 3_000;
 const SKEW_DELAY_WARNING_MS: i64 = 30;
 const LATENESS_WARNING_US: i64 = 10_000_000;
-/// The session clock slews by at most 1/20, and steps only by several seconds.
-const MIN_CLOCK_STEP_US: i64 = 1_000_000;
+/// The session clock slews by at most 1/20. The mapping follows a smaller step like jitter.
+const MIN_CLOCK_STEP_US: i64 = 80_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
 const MAX_READING_ERROR_US: i64 = 10;
 /// Exceeds the longest audio frame, and is shorter than an outage in which `frame_num` wraps.
@@ -36,6 +37,9 @@ pub struct TrackFrame {
     pub added_delay: Duration,
     /// If false, the encoder may have stalled for any time that `added_delay` lacks.
     pub is_verified: bool,
+    /// If pictures may be missing before this one without a sign, the age of the oldest picture from
+    /// which a decoder would then predict by mistake.
+    pub stale_reference_age: Option<Duration>,
     pub keyframe: bool,
     pub is_recovery_point: bool,
     /// The clockwise rotation that the picture needs.
@@ -71,6 +75,9 @@ struct VideoStream {
     continuity_time_us: Option<i64>,
     has_assumed_loss: bool,
     cadence: CadenceDetector,
+    references: ReferenceHistory,
+    /// For the next [`TrackFrame`].
+    stale_reference_age: Option<Duration>,
     quarter_turns: u8,
 }
 
@@ -169,6 +176,11 @@ impl IngestPipeline {
         self.clock.record_progress(now, stream_index, time_us);
     }
 
+    /// See [`super::SourceEvent::Hold`].
+    pub fn handle_hold(&mut self, stream_index: usize, duration_us: i64) {
+        self.clock.record_hold(stream_index, duration_us);
+    }
+
     /// See [`super::SourceEvent::AssumedPause`].
     pub fn handle_assumed_pause(&mut self, stream_index: usize, duration_us: i64) {
         self.clock.record_assumed_pause(stream_index, duration_us);
@@ -229,6 +241,7 @@ impl IngestPipeline {
         if self.last_clock_reading.is_none() {
             self.discarded_origin.get_or_insert((time, frame.decode_time_us));
         }
+        self.clock.discard_hold(frame.stream_index);
         match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
                 video.parameter_sets.store_sets(&AccessUnit::parse(&frame.payload));
@@ -247,7 +260,7 @@ impl IngestPipeline {
     ) -> Result<Option<TrackFrame>, IngestError> {
         self.record_contiguous_input(&frame);
         let (mut keyframe, mut order) = (true, FrameOrder::Sequential);
-        let (mut is_recovery_point, mut quarter_turns) = (false, 0);
+        let (mut is_recovery_point, mut quarter_turns, mut stale_reference_age) = (false, 0, None);
         let payload = match &mut self.streams[frame.stream_index] {
             Stream::H264(video) => {
                 let unit =
@@ -256,6 +269,7 @@ impl IngestPipeline {
                 is_recovery_point =
                     !keyframe && unit.as_ref().is_some_and(AccessUnit::is_recovery_point);
                 quarter_turns = video.quarter_turns;
+                stale_reference_age = video.stale_reference_age.take();
                 if video.format.is_none_or(|format| format.reorder_depth > 0) {
                     order = if keyframe { FrameOrder::Keyframe } else { FrameOrder::Reordered };
                 }
@@ -276,6 +290,7 @@ impl IngestPipeline {
             timestamp,
             added_delay,
             is_verified: timeline.is_some_and(|timeline| timeline.is_verified),
+            stale_reference_age,
             keyframe,
             is_recovery_point,
             quarter_turns,
@@ -327,6 +342,17 @@ impl VideoStream {
         let unproven_us = decode_time_us - contiguous_until_us;
         let previous_interval_us = replace(&mut self.interval_us, interval_us);
         let order = self.parameter_sets.parse_picture_order(access_unit);
+        if let Some(order) =
+            order.as_ref().filter(|_| unreported_loss != UnreportedLoss::Impossible)
+        {
+            let idle_us = if unproven_us > MAX_CONTIGUOUS_INTERVAL_US { unproven_us } else { 0 };
+            self.stale_reference_age = self.references.record_picture(
+                presentation_time_us,
+                [interval_us, idle_us],
+                order,
+                access_unit.is_keyframe(),
+            );
+        }
         let previous =
             replace(&mut self.picture_order, order).filter(|_| !access_unit.is_keyframe());
         let orders = previous.as_ref().zip(self.picture_order.as_ref()).map(<[_; 2]>::from);

@@ -43,13 +43,15 @@ struct TransitWindow {
     opened_at_us: i64,
     min_us: i64,
     max_us: i64,
+    /// The least transit without the time for which the demuxer held a frame.
+    min_input_us: i64,
     /// The greatest fall of transit. An overloaded encoder, whose transit only rises, has none.
     burst_us: i64,
     /// The greatest lateness over `MAX_ARRIVAL_AGE_US` that buffering explains.
     buffering_us: i64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Point {
     pub encoder_us: i64,
     pub session_us: i64,
@@ -84,6 +86,8 @@ pub(super) struct Timeline {
     burst_arrival: Point,
     /// Whether `punctual_transit_us` includes the stalls that preceded `origin`.
     pub is_verified: bool,
+    /// Whether `origin` continues the time of an earlier encoder, which may have stalled since then.
+    pub is_ambiguous: bool,
 }
 
 impl Point {
@@ -116,6 +120,7 @@ impl Timeline {
             punctual_transit_us: origin.offset_us(),
             burst_arrival: origin,
             is_verified: false,
+            is_ambiguous: false,
         }
     }
 
@@ -142,8 +147,9 @@ impl Timeline {
     }
 
     /// Returns whether the encoder's buffering explains why the frame is late: later frames have
-    /// preceded it, or a burst has just ended. A single stall shows neither.
-    pub fn record_arrival(&mut self, arrival: Point) -> Result<bool, IngestError> {
+    /// preceded it, or a burst has just ended. A single stall shows neither. The demuxer has held
+    /// the frame for `hold_us` before `arrival`.
+    pub fn record_arrival(&mut self, arrival: Point, hold_us: i64) -> Result<bool, IngestError> {
         let (now_us, transit_us) = (arrival.session_us, arrival.offset_us());
         let lead_us = self.steady_arrival.offset_us() - transit_us;
         if lead_us > MAX_BURST_US + (now_us - self.steady_arrival.session_us) / 20 {
@@ -168,7 +174,9 @@ impl Timeline {
             self.update_punctual_transit();
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             let (opened_at_us, min_us, max_us) = (now_us, transit_us, transit_us);
-            let window = TransitWindow { opened_at_us, min_us, max_us, ..Default::default() };
+            let min_input_us = transit_us;
+            let window =
+                TransitWindow { opened_at_us, min_us, max_us, min_input_us, ..Default::default() };
             self.windows.push_front(window);
         }
         self.frontier =
@@ -183,6 +191,10 @@ impl Timeline {
             && lateness_us <= explained_us.min(MAX_JUMP_US) + MAX_ARRIVAL_AGE_US;
         let window = &mut self.windows[0];
         window.min_us = window.min_us.min(transit_us);
+        window.min_input_us = window.min_input_us.min(transit_us - hold_us);
+        if hold_us > 0 {
+            self.punctual_transit_us = self.punctual_transit_us.min(transit_us - hold_us);
+        }
         window.max_us = window.max_us.max(transit_us);
         window.burst_us = window.burst_us.max(window.max_us - transit_us);
         if is_buffered && lateness_us > MAX_ARRIVAL_AGE_US {
@@ -232,13 +244,13 @@ impl Timeline {
 
     /// Returns how far the encoder's time has fallen behind real time.
     pub fn compute_lateness_us(&self) -> i64 {
-        self.find_recent_transit_us() - self.punctual_transit_us
+        self.find_recent_input_transit_us() - self.punctual_transit_us
     }
 
     /// Takes the encoder's present lateness for a pause of its clock.
     pub fn confirm_input(&mut self) {
         self.steady_transit_us = self.find_recent_transit_us();
-        (self.punctual_transit_us, self.is_verified) = (self.steady_transit_us, true);
+        (self.punctual_transit_us, self.is_verified) = (self.find_recent_input_transit_us(), true);
     }
 
     /// Records that the session clock has gained `adjustment_us` on real time.
@@ -283,6 +295,11 @@ impl Timeline {
     fn find_recent_transit_us(&self) -> i64 {
         let windows = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1);
         windows.map(|window| window.min_us).min().unwrap_or(self.steady_transit_us)
+    }
+
+    fn find_recent_input_transit_us(&self) -> i64 {
+        let windows = self.windows.iter().take(CLOSED_WINDOW_COUNT + 1);
+        windows.map(|window| window.min_input_us).min().unwrap_or(self.steady_transit_us)
     }
 
     /// Returns the transit of a frame that has not waited in a backlog.

@@ -4,6 +4,7 @@ use mpeg2ts::es::StreamId;
 use mpeg2ts_reader::packet::{ContinuityCounter, Packet, Pid};
 use mpeg2ts_reader::psi::pat::PAT_PID;
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::time::MonotonicTime;
 
 use super::program::{Packetization, Program, ProgramReader, ProgramStream};
 use super::stream::ElementaryStream;
@@ -42,6 +43,10 @@ pub struct Demuxer {
     table_counter: Option<ContinuityCounter>,
     /// Whether only tables have followed a PAT whose counter follows that of the previous one.
     has_contiguous_table: bool,
+    /// From the latest `record_arrival`.
+    now: MonotonicTime,
+    /// The stream that the latest packet of any stream belonged to.
+    previous_pid: Option<Pid>,
     events: Vec<SourceEvent>,
 }
 
@@ -60,8 +65,16 @@ impl Demuxer {
             reference_ticks: 0,
             table_counter: None,
             has_contiguous_table: false,
+            now: MonotonicTime::default(),
+            previous_pid: None,
             events: Vec::new(),
         }
+    }
+
+    /// Sets the arrival time of later input, from which [`SourceEvent::Hold`] is measured.
+    pub fn record_arrival(&mut self, now: MonotonicTime) {
+        self.now = now;
+        self.streams.iter_mut().for_each(|stream| stream.record_arrival(now));
     }
 
     /// Returns the events that `bytes` completes. The input may be split anywhere.
@@ -119,6 +132,7 @@ impl Demuxer {
             let streams = self.streams.iter_mut();
             events.extend(streams.flat_map(|stream| stream.handle_clock(clock.base())));
         }
+        events.extend(self.finish_previous_stream(packet));
         let mut streams = self.streams.iter_mut();
         if let Some(stream) = streams.find(|stream| stream.pid == Some(packet.pid())) {
             let packetization = self.program_reader.packetization;
@@ -135,6 +149,23 @@ impl Demuxer {
         }
         self.append_events(events);
         Ok(())
+    }
+
+    /// FFmpeg does not interleave PES packets, so the start of one ends that of another stream.
+    fn finish_previous_stream(&mut self, packet: &Packet) -> Vec<SourceEvent> {
+        let pid = Some(packet.pid());
+        if packet.payload().is_none() || self.streams.iter().all(|stream| stream.pid != pid) {
+            return Vec::new();
+        }
+        let previous_pid = std::mem::replace(&mut self.previous_pid, pid);
+        // A datagram with the end of the picture may be missing.
+        let is_ended = previous_pid != pid
+            && self.framing == Framing::ByteStream
+            && packet.payload_unit_start_indicator()
+            && self.program_reader.packetization == Packetization::WholePictures;
+        let previous =
+            self.streams.iter_mut().find(|stream| is_ended && stream.pid == previous_pid);
+        previous.map(ElementaryStream::finish_uninterrupted_picture).unwrap_or_default()
     }
 
     fn append_events(&mut self, events: Vec<SourceEvent>) {
@@ -196,7 +227,7 @@ impl Demuxer {
         let vacancies = self.streams.iter().enumerate().filter(is_vacant);
         let vacancy = vacancies.min_by_key(|(_, stream)| stream.original_pid != pid);
         let index = vacancy.map_or(self.streams.len(), |(index, _)| index);
-        let stream = ElementaryStream::new(index, pid, description);
+        let stream = ElementaryStream::new(index, pid, description, self.now);
         match self.streams.get_mut(index) {
             Some(vacant) => *vacant = stream,
             None => self.streams.push(stream),

@@ -26,6 +26,8 @@ pub(super) struct PesChunk<'a> {
     /// Whether the PES packet has reached its length or, if it has none, has stuffing. Only some
     /// muxers confine stuffing to the last transport packet.
     pub may_be_end: bool,
+    /// Whether the PES packet has no length.
+    pub is_unbounded: bool,
 }
 
 #[derive(Default)]
@@ -125,7 +127,7 @@ impl PesReader {
                 chunk.may_be_end = *remaining_bytes == 0;
             }
             State::Payload { remaining_bytes: None } => {
-                (chunk.data, chunk.may_be_end) = (payload, has_stuffing);
+                (chunk.data, chunk.may_be_end, chunk.is_unbounded) = (payload, has_stuffing, true);
             }
             State::Idle | State::Header(_) => {}
         }

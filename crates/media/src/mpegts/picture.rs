@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::time::MonotonicTime;
 
 use super::FrameTimes;
 use super::pes::PesChunk;
@@ -50,7 +51,11 @@ pub(super) struct PictureAssembler {
     carried_times: Option<FrameTimes>,
     /// The times that the latest picture took from a PES packet.
     previous_times: Option<FrameTimes>,
+    /// When the first slice in `buffer` began to arrive.
+    arrived_at: MonotonicTime,
     is_at_packet_end: bool,
+    /// Whether the latest PES packet has no length, so that it may end with any transport packet.
+    is_unbounded: bool,
     has_split_pictures: bool,
     /// The latest PCR, and the latest one before the last byte of `buffer`.
     clock_us: Option<i64>,
@@ -77,6 +82,7 @@ impl PictureAssembler {
             return;
         }
         (self.is_at_packet_end, self.data_clock_us) = (chunk.may_be_end, self.clock_us);
+        self.is_unbounded = chunk.is_unbounded;
         self.buffer.extend_from_slice(chunk.data);
         while let Some(distance) = self.buffer[self.scan_offset..]
             .windows(UNIT_START_BYTES)
@@ -109,7 +115,7 @@ impl PictureAssembler {
         if self.state == State::Headers
             && matches!(position, UnitPosition::FirstSlice | UnitPosition::LaterSlice)
         {
-            self.state = State::Slices(self.take_times());
+            (self.state, self.arrived_at) = (State::Slices(self.take_times()), queue.now);
         }
     }
 
@@ -151,6 +157,7 @@ impl PictureAssembler {
                 if let Some(next) = latest_times.filter(is_later) {
                     queue.push_progress(next.decode_us);
                 }
+                queue.push_hold(self.arrived_at);
                 queue.push_frame(times, payload.into());
             }
             State::Released if payload.iter().any(|byte| *byte != 0) => {
@@ -183,6 +190,14 @@ impl PictureAssembler {
         if !self.has_split_pictures && !self.has_packet_start_before(self.buffer.len()) {
             self.release_picture(queue);
         }
+    }
+
+    /// As `finish_whole_picture`, also if the picture has filled its last transport packet.
+    pub fn finish_uninterrupted_picture(&mut self, queue: &mut EventQueue) {
+        let is_at_packet_end = self.is_at_packet_end;
+        self.is_at_packet_end |= self.is_unbounded;
+        self.finish_whole_picture(queue);
+        self.is_at_packet_end = is_at_packet_end;
     }
 
     /// Releases a still picture: a muxer sends all of a picture before the PCR reaches its decode

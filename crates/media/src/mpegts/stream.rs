@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use mpeg2ts_reader::packet::{Packet, Pid};
+use trackmesh_protocol::time::MonotonicTime;
 
 use super::audio::AudioAssembler;
 use super::pes::PesReader;
@@ -18,6 +19,8 @@ const MIN_PAUSE_US: i64 = 100_000;
 pub(super) struct EventQueue {
     stream_index: usize,
     events: Vec<SourceEvent>,
+    /// The arrival of the input that is being read.
+    pub now: MonotonicTime,
 }
 
 impl EventQueue {
@@ -32,6 +35,14 @@ impl EventQueue {
 
     pub fn push_progress(&mut self, decode_time_us: i64) {
         self.events.push(SourceEvent::Progress { stream_index: self.stream_index, decode_time_us });
+    }
+
+    /// Call it before `push_frame`, with the time at which that frame began to arrive.
+    pub fn push_hold(&mut self, arrived_at: MonotonicTime) {
+        let (stream_index, duration_us) = (self.stream_index, self.now.0 - arrived_at.0);
+        if duration_us > 0 {
+            self.events.push(SourceEvent::Hold { stream_index, duration_us });
+        }
     }
 
     fn push_continuity(&mut self, decode_time_us: i64) {
@@ -67,7 +78,12 @@ pub(super) struct ElementaryStream {
 }
 
 impl ElementaryStream {
-    pub fn new(stream_index: usize, pid: Pid, description: StreamDescription) -> Self {
+    pub fn new(
+        stream_index: usize,
+        pid: Pid,
+        description: StreamDescription,
+        now: MonotonicTime,
+    ) -> Self {
         let assembler = description.codec.as_ref().ok().map(|&codec| match codec {
             Codec::H264 => Assembler::Pictures(Box::default()),
             Codec::Aac | Codec::Opus => Assembler::Audio(AudioAssembler::new(codec)),
@@ -79,7 +95,7 @@ impl ElementaryStream {
             reader: PesReader::default(),
             assembler,
             decode_ticks: None,
-            queue: EventQueue { stream_index, events: Vec::new() },
+            queue: EventQueue { stream_index, events: Vec::new(), now },
         }
     }
 
@@ -126,6 +142,18 @@ impl ElementaryStream {
             Assembler::Audio(frames) => frames.handle_chunk(&chunk, times, queue),
         }
         queue.take_events()
+    }
+
+    pub fn record_arrival(&mut self, now: MonotonicTime) {
+        self.queue.now = now;
+    }
+
+    /// Call it when a muxer that writes each picture at once has continued with another stream.
+    pub fn finish_uninterrupted_picture(&mut self) -> Vec<SourceEvent> {
+        if let Some(Assembler::Pictures(pictures)) = &mut self.assembler {
+            pictures.finish_uninterrupted_picture(&mut self.queue);
+        }
+        self.queue.take_events()
     }
 
     pub fn record_loss(&mut self) {

@@ -199,6 +199,9 @@ fn corrupt_input_never_panics_and_the_demuxer_recovers() {
                 SourceEvent::Continuity { stream_index, decode_time_us } => {
                     pipeline.handle_continuity(stream_index, decode_time_us)
                 }
+                SourceEvent::Hold { stream_index, duration_us } => {
+                    pipeline.handle_hold(stream_index, duration_us)
+                }
                 SourceEvent::Warning(_) => {}
             }
         }

@@ -170,9 +170,15 @@ impl AccessUnit {
         self.units.iter().map(Vec::as_slice).find(|unit| is_slice(unit))
     }
 
-    /// Returns `None` unless the access unit has a valid SPS and a PPS.
+    /// Returns `None` unless the access unit has a valid SPS and a PPS. Among several, it takes the
+    /// SPS that its picture uses.
     pub fn parse_format(&self) -> Option<VideoFormat> {
-        let unit = self.iter_units(UnitType::SeqParameterSet).next()?;
+        let mut sets = self.iter_units(UnitType::SeqParameterSet);
+        let (mut unit, mut cache) = (sets.next()?.as_slice(), ParameterSetCache::default());
+        if sets.next().is_some() {
+            cache.store_sets(self);
+            unit = cache.list_active_sets(self).first().copied().unwrap_or(unit);
+        }
         let sps = parse_sequence_set(unit)?;
         self.has_unit(UnitType::PicParameterSet).then(|| VideoFormat::from(&sps))
     }

@@ -342,6 +342,31 @@ fn another_encoder_inherits_no_lateness_and_needs_one_confirmation() {
 }
 
 #[test]
+fn a_late_encoder_inherits_no_verification_from_the_spares_that_replaced_it() {
+    // The first encoder stalls, and returns with the transit of the latest spare.
+    for (stall_s, skipped_s) in [(3, 0), (6, 0), (20, 0), (20, 3)] {
+        for spare_count in 1..=3 {
+            let spares = (1..=spare_count).map(|index| (0..100 * index, 1000 * index));
+            let mut connections = Vec::from_iter([(0..stall_s, 0)].into_iter().chain(spares));
+            for start_s in [stall_s + skipped_s, stall_s + skipped_s + 10] {
+                connections.push((start_s..start_s + 10, 1000 * spare_count));
+                assert_eq!(measure_last_delay_s(&connections), None, "{connections:?}");
+            }
+        }
+    }
+    // The spare's own reconnection, and a restart, stay verified.
+    assert_eq!(measure_last_delay_s(&[(0..20, 0), (0..40, 30), (41..45, 30)]), Some(0));
+    assert_eq!(measure_last_delay_s(&[(0..20, 0), (0..9, 30), (20..25, 30), (0..5, 90)]), Some(0));
+}
+
+#[test]
+fn a_timeline_that_release_0_3_0_stored_verifies_its_encoder() {
+    let text = format!(r#"{{"transit_us":{SESSION_START_US},"max_start_time_us":5000000}}"#);
+    let mut track = Track { stored: serde_json::from_str(&text).unwrap(), ..Track::default() };
+    assert!(track.send_frames(100..101, 0).is_verified);
+}
+
+#[test]
 fn a_confirmation_ends_the_lateness_of_a_pause_and_covers_no_later_stall() {
     let mut track = Track::default();
     track.send_frames(0..5, 0);

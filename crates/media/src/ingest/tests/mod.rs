@@ -1,3 +1,4 @@
+mod held_pictures;
 mod lateness;
 mod mapping;
 mod timing;

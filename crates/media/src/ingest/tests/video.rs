@@ -1,6 +1,7 @@
 use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::codec::Codec;
+use crate::codec::h264::AccessUnit;
 use crate::ingest::{IngestPipeline, IngestWarning, LossCause, TrackFrame};
 use crate::test_frames::*;
 
@@ -82,4 +83,13 @@ fn a_recovery_point_gets_parameter_sets_and_ends_a_loss_but_is_no_keyframe() {
     let frame = send_units(&mut pipeline, 0, &[RECOVERY_POINT, PREDICTED_SLICE]).unwrap();
     assert_eq!(frame.payload, join_units(&[DELIMITER, SPS, PPS, RECOVERY_POINT, PREDICTED_SLICE]));
     assert!(!frame.keyframe);
+}
+
+#[test]
+fn the_format_is_that_of_the_sps_which_the_picture_uses() {
+    let parse_format = |units: &[&[u8]]| AccessUnit::parse(&join_units(units)).parse_format();
+    // Baseline profile, with the ID 1.
+    let unused_sps = b"\x67\x42\x00\x0a\x56\x9e\x40";
+    assert_eq!(parse_format(&[unused_sps, PPS, IDR_SLICE]).unwrap().reorder_depth, 0);
+    assert_eq!(parse_format(&[unused_sps, SPS, PPS, IDR_SLICE]).unwrap().reorder_depth, 2);
 }
