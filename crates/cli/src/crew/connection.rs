@@ -1,6 +1,7 @@
 //! The options that select the directors, the token and the session.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
@@ -45,10 +46,13 @@ pub struct ConnectionArguments {
     idempotency_key: Option<String>,
 }
 
+#[derive(Clone)]
 pub struct Connection {
     pub client: DirectorClient,
     pub output: Output,
     pub token: Secret,
+    pub timeout: Duration,
+    pub idempotency_key: Option<String>,
     session: Option<String>,
 }
 
@@ -70,15 +74,23 @@ impl ConnectionArguments {
         );
         let token =
             token.context("no token is specified; pass --token-file or set TRACKMESH_TOKEN")?;
+        if let Some(character) = token.0.chars().find(|character| !character.is_ascii_graphic()) {
+            let source = self.token_file.map(|path| format!(" in token_file={path:?}"));
+            bail!(
+                "the token{} contains character={character:?}, which no token has; copy it again",
+                source.unwrap_or_default()
+            );
+        }
         let mut client = DirectorClient::new(urls, token.clone())?.with_timeout(self.timeout.0);
-        if let Some(key) = self.idempotency_key {
+        if let Some(key) = &self.idempotency_key {
             ensure!(
                 !key.contains(|symbol: char| symbol.is_ascii_control() && symbol != '\t'),
                 "idempotency_key={key:?} must not contain control characters"
             );
             client = client.with_idempotency_key(key);
         }
-        Ok(Connection { client, output: self.output, token, session })
+        let Self { output, timeout: HumanDuration(timeout), idempotency_key, .. } = self;
+        Ok(Connection { client, output, token, timeout, idempotency_key, session })
     }
 }
 

@@ -5,12 +5,12 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::Args;
 use jiff::tz::TimeZone;
-use jiff::{Timestamp, ToSpan, Zoned, civil};
+use jiff::{Timestamp, Zoned, civil};
 use trackmesh_protocol::api::{AffectedHost, IncidentList, IncidentQuery, IncidentView};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::connection::Connection;
-use super::output::format_table;
+use super::output::{escape_controls, format_table};
 
 /// `--at` also covers the minutes before and after the one that it names.
 const WINDOW_US: (u64, u64) = (60_000_000, 120_000_000);
@@ -60,8 +60,14 @@ fn parse_time(text: &str, now: &Zoned) -> anyhow::Result<Timestamp> {
         .or_else(|_| civil::Time::strptime("%H:%M:%S", &normalized))
         .ok()
         .with_context(|| format!("at={text:?} must be a time such as 20:14 or 2027-01-10 20:14"))?;
-    let today = now.with().time(time).build()?;
-    Ok(if today > *now { today.checked_sub(1.day())? } else { today }.timestamp())
+    let mut candidates = Vec::new();
+    for date in [now.date(), now.date().yesterday()?] {
+        // The hour in which daylight saving time ends occurs twice.
+        let ambiguous = now.time_zone().to_ambiguous_timestamp(date.to_datetime(time));
+        candidates.extend([ambiguous.earlier()?, ambiguous.later()?]);
+    }
+    let latest = candidates.into_iter().filter(|candidate| *candidate <= now.timestamp()).max();
+    latest.with_context(|| format!("at={text:?} has not occurred since yesterday"))
 }
 
 pub fn format_local_time(timestamp: SessionTimestamp) -> String {
@@ -93,7 +99,7 @@ fn format_rows(incident: &IncidentView) -> impl Iterator<Item = [String; 5]> {
             format_duration(incident, host),
             host.host.clone(),
             // A host supplies a part of the description.
-            incident.description.replace(char::is_control, " "),
+            escape_controls(&incident.description),
             host.tracks.join(", "),
         ]
     })
@@ -114,6 +120,16 @@ fn format_duration(incident: &IncidentView, host: &AffectedHost) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_of_day_that_occurs_twice_is_its_latest_past_occurrence() {
+        let zone = TimeZone::posix("CET-1CEST,M3.5.0,M10.5.0/3").unwrap();
+        let now = "2027-10-31T01:10Z".parse::<Timestamp>().unwrap().to_zoned(zone);
+        for (text, expected) in [("2:50", "2027-10-31T00:50:00Z"), ("2:05", "2027-10-31T01:05:00Z")]
+        {
+            assert_eq!(parse_time(text, &now).unwrap().to_string(), expected);
+        }
+    }
 
     #[test]
     fn a_time_of_day_is_the_latest_one_in_the_local_time_zone() {

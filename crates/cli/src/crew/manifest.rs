@@ -1,7 +1,9 @@
 //! `trackmesh manifest`: reading and changing the manifest.
 
+mod derived_change;
 mod format;
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -10,13 +12,14 @@ use clap::{Args, Subcommand};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trackmesh_client::ClientError;
-use trackmesh_protocol::api::{ChangeRequest, ChangeResponse, Problem};
+use trackmesh_protocol::api::{ChangeRequest, ChangeResponse, ManifestView, Problem};
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::manifest::{Bus, Quality};
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::operation::Operation;
 
+pub(super) use self::derived_change::submit_derived_change;
 pub(super) use self::format::format_change;
 pub use self::format::summarize_change;
 use self::format::{format_history, format_manifest, format_operation, format_operations};
@@ -100,7 +103,8 @@ struct SubscriptionSettings {
     /// Under overload, lower values are shed first [default: the current value, or 0]
     #[arg(long, allow_negative_numbers = true)]
     priority: Option<i32>,
-    /// Deliver the tracks without mixing them
+    /// Deliver the tracks without mixing them [default: the current value if only --priority or
+    /// --quality is given]
     #[arg(long)]
     standby: bool,
     /// `slot` for the rendition that covers the host's slot, or `source` [default: the current
@@ -112,8 +116,8 @@ struct SubscriptionSettings {
     bus: Option<Bus>,
 }
 
-#[derive(Args)]
-struct ChangeOptions {
+#[derive(Clone, Copy, Default, Args)]
+pub(super) struct ChangeOptions {
     /// Report what would fit, and save nothing
     #[arg(long)]
     dry_run: bool,
@@ -133,6 +137,23 @@ pub(super) struct ChangeReport {
     is_dry_run: bool,
     #[serde(flatten)]
     response: ChangeResponse,
+}
+
+impl ChangeReport {
+    pub fn is_empty(&self) -> bool {
+        self.operations.is_empty() && !self.is_repeat
+    }
+
+    /// Recognizes the result of an earlier attempt. This attempt has read `version`.
+    fn compare_with_version(self, version: u64) -> Self {
+        // Versions increase, so a change of this attempt would have a later one.
+        let is_repeat = self.response.version < version + u64::from(!self.operations.is_empty());
+        if self.is_dry_run || !is_repeat && !self.operations.is_empty() {
+            return self;
+        }
+        let response = ChangeResponse { version: self.response.version, ..Default::default() };
+        Self { operations: Vec::new(), is_repeat, response, ..self }
+    }
 }
 
 pub async fn run_manifest_command(
@@ -196,39 +217,36 @@ async fn subscribe_host(
     SubscriptionArguments { host, tracks, options }: SubscriptionArguments,
     SubscriptionSettings { priority, standby, quality, bus }: SubscriptionSettings,
 ) -> anyhow::Result<ChangeReport> {
-    let mut previous = connection.client.get_manifest(session).await?;
-    previous.subscriptions.retain(|entry| fold_name(&entry.host) == fold_name(&host));
-    let find_previous = |track: &str| {
-        previous.subscriptions.iter().find(|entry| fold_name(&entry.track) == fold_name(track))
+    let keeps_standby = (priority.is_some() || quality.is_some()) && bus.is_none();
+    let arguments = ("subscribe", &host, &tracks, priority, standby, quality, bus);
+    let mut saved_operations = Vec::new();
+    let derive_change = |manifest: &ManifestView| {
+        let folded_host = fold_name(&host);
+        let entries = manifest.subscriptions.iter().filter(|it| fold_name(&it.host) == folded_host);
+        let entries = BTreeMap::from_iter(entries.map(|entry| (fold_name(&entry.track), entry)));
+        let build_operation = |track: &String, keeps_priority: bool| {
+            let previous = entries.get(&fold_name(track));
+            let previous_priority = previous.filter(|_| keeps_priority).map(|it| it.priority);
+            Operation::Subscribe {
+                host: host.clone(),
+                track: track.clone(),
+                priority: priority.or(previous_priority).unwrap_or(0),
+                standby: standby || keeps_standby && previous.is_some_and(|entry| entry.standby),
+                quality: quality.or(previous.map(|entry| entry.quality)).unwrap_or_default(),
+                bus,
+            }
+        };
+        saved_operations = tracks.iter().map(|track| build_operation(track, true)).collect();
+        Ok(ChangeRequest {
+            operations: tracks.iter().map(|track| build_operation(track, false)).collect(),
+            keep_priorities: priority.is_none(),
+            ..ChangeRequest::default()
+        })
     };
-    let subscribe = |track: &String, priority: Option<i32>| Operation::Subscribe {
-        host: host.clone(),
-        track: track.clone(),
-        priority: priority.unwrap_or(0),
-        standby,
-        quality: quality.or(find_previous(track).map(|entry| entry.quality)).unwrap_or_default(),
-        bus,
-    };
-    let change = ChangeRequest {
-        operations: tracks.iter().map(|track| subscribe(track, priority)).collect(),
-        expected_version: options.expected_version,
-        keep_priorities: priority.is_none(),
-        ..ChangeRequest::default()
-    };
-    if priority.is_some() {
-        return submit_change(connection, session, change, options.dry_run).await;
-    }
-    // The director chooses the priorities. The manifest and the history serve only to report them.
-    let find_priority = |track: &str| find_previous(track).map(|entry| entry.priority);
-    let mut report = submit_change(connection, session, change, options.dry_run).await?;
-    report.operations = tracks.iter().map(|track| subscribe(track, find_priority(track))).collect();
-    let version = report.response.version;
-    if !options.dry_run
-        && version != previous.version + 1
-        && let Ok(history) = connection.client.get_history(session, version.checked_sub(1), 1).await
-        && let Some(entry) = history.changes.iter().find(|entry| entry.version == version)
-    {
-        report.operations = entry.operations.to_vec();
+    let mut report =
+        submit_derived_change(connection, session, &arguments, options, derive_change).await?;
+    if !report.is_repeat {
+        report.operations = saved_operations;
     }
     Ok(report)
 }
@@ -284,13 +302,7 @@ async fn apply_show_file(
         }
         result => result?,
     };
-    // Versions increase, so a change of this attempt would have a later one.
-    let is_repeat = report.response.version < version + u64::from(!report.operations.is_empty());
-    if !dry_run && (is_repeat || report.operations.is_empty()) {
-        let response = ChangeResponse { version: report.response.version, ..Default::default() };
-        return Ok(ChangeReport { operations: Vec::new(), is_repeat, response, ..report });
-    }
-    Ok(report)
+    Ok(report.compare_with_version(version))
 }
 
 fn has_code(error: &anyhow::Error, code: &str) -> bool {
@@ -320,7 +332,7 @@ impl ShowFileArguments {
             return Ok((version, Vec::new()));
         }
         let ShowDiff { operations, hosts_on_scene } =
-            ShowFile::from(manifest).compute_diff(show, self.options)?;
+            ShowFile::describe_manifest(manifest, &show).compute_diff(show, self.options)?;
         if !hosts_on_scene.is_empty() {
             eprintln!(
                 "hosts={hosts_on_scene:?} show a scene, and keep its subscriptions and layouts; \
@@ -361,8 +373,7 @@ pub(super) async fn submit_change(
             if index < change.operations.len() =>
         {
             let operation = format_operation(&change.operations[index]);
-            Err(anyhow::Error::new(error)
-                .context(format!("nothing was saved: cannot {}", operation.escape_debug())))
+            Err(anyhow::Error::new(error).context(format!("nothing was saved: cannot {operation}")))
         }
         Err(error) => Err(error.into()),
     }

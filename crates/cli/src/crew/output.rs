@@ -27,7 +27,7 @@ impl Output {
         format_text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<ExitCode> {
         let text = if self.json { serde_json::to_string(value)? } else { format_text(value) };
-        writeln!(io::stdout(), "{}", text.trim_end())?;
+        writeln!(io::stdout(), "{}", escape_lines(text.trim_end()))?;
         Ok(ExitCode::SUCCESS)
     }
 
@@ -41,8 +41,28 @@ impl Output {
         {
             self.print_result(problem, ToString::to_string)?;
         }
-        Err(error)
+        // The message may quote a file.
+        let message = format!("{error:#}");
+        let escaped = escape_lines(&message);
+        Err(if escaped == message.trim_end() { error } else { anyhow::anyhow!(escaped) })
     }
+}
+
+/// Writes each control character as JSON and TOML escape it, so that no terminal interprets it.
+pub fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character.is_control() {
+            true => escaped += &format!("\\u{:04x}", u32::from(character)),
+            false => escaped.push(character),
+        }
+    }
+    escaped
+}
+
+/// The same for all but the line ends.
+pub fn escape_lines(text: &str) -> String {
+    Vec::from_iter(text.lines().map(escape_controls)).join("\n")
 }
 
 /// Aligns columns by display width, and ends the table with an empty line.
@@ -58,11 +78,11 @@ pub fn format_table<const N: usize>(
     table.trim_fmt() + "\n\n"
 }
 
-/// Formats a scalar as it appears in JSON, without quotes, and null as `-`.
+/// Formats a scalar as it appears in JSON, without quotes or control characters, and null as `-`.
 pub fn format_scalar(value: impl Serialize) -> String {
     match serde_json::json!(value) {
         Value::Null => "-".to_owned(),
-        Value::String(text) => text,
+        Value::String(text) => escape_controls(&text),
         value => value.to_string(),
     }
 }

@@ -60,3 +60,19 @@ fn format_recordings(list: &RecordingList) -> String {
     });
     format_table(["HOST", "STATE", "TAKE", "DIRECTORY OR ERROR"], rows)
 }
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_protocol::api::RecordingStatus;
+
+    use super::*;
+
+    #[test]
+    fn the_directory_of_a_host_stays_text_in_its_row() {
+        let status =
+            RecordingStatus { directory: Some("a\u{1b}[2J\nb".into()), ..Default::default() };
+        let view = RecordingView { host: "aoi".into(), take_number: None, status };
+        let text = format_recordings(&RecordingList { recordings: vec![view] });
+        assert!(text.contains(r"a\u001b[2J\u000ab"), "{text:?}");
+    }
+}

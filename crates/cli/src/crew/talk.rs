@@ -11,7 +11,7 @@ use trackmesh_protocol::name::find_spelling;
 use trackmesh_protocol::operation::Operation;
 
 use super::connection::Connection;
-use super::manifest::{format_change, submit_change};
+use super::manifest::{ChangeOptions, format_change, submit_change, submit_derived_change};
 
 #[derive(Args)]
 pub struct TalkArguments {
@@ -54,15 +54,13 @@ pub async fn run_talk_command(
     TalkArguments { command }: TalkArguments,
 ) -> anyhow::Result<ExitCode> {
     let session = &connection.resolve_session().await?;
-    let manifest = connection.client.get_manifest(session).await?;
     let operations = match command {
         TalkCommand::Start { microphone, hosts, all } => {
-            let performers = list_performers(&manifest);
-            let listeners =
-                if all { performers } else { resolve_names("host", &hosts, &performers)? };
-            set_listeners(&manifest, microphone, listeners)?
+            return save_listeners(connection, session, microphone, (!all).then_some(hosts)).await;
         }
-        TalkCommand::Stop { microphone } => set_listeners(&manifest, microphone, BTreeSet::new())?,
+        TalkCommand::Stop { microphone } => {
+            return save_listeners(connection, session, microphone, Some(Vec::new())).await;
+        }
         TalkCommand::Break { hosts } => {
             build_break_operations(hosts, |host| Operation::StartBreak { host })
         }
@@ -70,12 +68,35 @@ pub async fn run_talk_command(
             build_break_operations(hosts, |host| Operation::EndBreak { host })
         }
     };
-    if operations.is_empty() {
-        let result = serde_json::json!({ "operations": [], "version": manifest.version });
-        return connection.output.print_result(&result, |_| "Nothing to change\n".to_owned());
-    }
     let report = submit_change(connection, session, ChangeRequest::from(operations), false).await?;
     connection.output.print_result(&report, format_change)
+}
+
+/// Without `hosts`, all performers listen.
+async fn save_listeners(
+    connection: &Connection,
+    session: &str,
+    microphone: String,
+    hosts: Option<Vec<String>>,
+) -> anyhow::Result<ExitCode> {
+    let (arguments, mut warnings) = (("talk", &microphone, &hosts), Vec::new());
+    let derive_change = |manifest: &ManifestView| {
+        let performers = list_performers(manifest);
+        let listeners = match &hosts {
+            Some(hosts) => resolve_names("host", hosts, &performers)?,
+            None => performers,
+        };
+        warnings.clear();
+        Ok(set_listeners(manifest, microphone.clone(), listeners, &mut warnings)?.into())
+    };
+    let options = ChangeOptions::default();
+    let report =
+        submit_derived_change(connection, session, &arguments, options, derive_change).await?;
+    warnings.iter().for_each(|warning| eprintln!("Warning: {warning}."));
+    connection.output.print_result(&report, |report| match report.is_empty() {
+        true => "Nothing to change".to_owned(),
+        false => format_change(report),
+    })
 }
 
 fn build_break_operations(
@@ -93,12 +114,18 @@ fn set_listeners(
     manifest: &ManifestView,
     microphone: String,
     mut listeners: BTreeSet<&str>,
+    warnings: &mut Vec<String>,
 ) -> anyhow::Result<Vec<Operation>> {
     let mut tracks = resolve_names("track", &[microphone], &list_audio_tracks(manifest))?;
     let track = tracks.pop_first().expect("one name resolves to one track");
     listeners.remove(get_publisher(track));
     let is_airing = !listeners.is_empty()
         && !manifest.hosts_in_break.iter().any(|host| host == get_publisher(track));
+    let describe_airing = |host: &str| format!("track={track:?} is also on air at host={host:?}");
+    // A host's broadcast mixes its own audio.
+    let publisher = manifest.hosts.iter().find(|view| view.host == get_publisher(track));
+    let broadcaster = publisher.filter(|view| is_airing && !view.layout.slots.is_empty());
+    warnings.extend(broadcaster.map(|view| describe_airing(&view.host)));
     let mut operations = Vec::new();
     for entry in manifest.subscriptions.iter().filter(|entry| entry.track == track) {
         match (listeners.remove(&*entry.host), entry.bus, entry.standby) {
@@ -106,9 +133,7 @@ fn set_listeners(
                 operations.push(build_subscription(&entry.host, track, entry.priority))
             }
             (false, Bus::Monitor, false) => operations.push(build_removal(entry)),
-            (_, Bus::Program, _) if is_airing => {
-                eprintln!("Warning: track={track:?} is also on air at host={:?}.", entry.host)
-            }
+            (_, Bus::Program, _) if is_airing => warnings.push(describe_airing(&entry.host)),
             _ => {}
         }
     }

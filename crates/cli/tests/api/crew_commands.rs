@@ -231,3 +231,111 @@ async fn an_idempotency_key_may_be_in_any_script() {
     }
     cluster.assert_command_fails(&create_session("key\r"), r#"idempotency_key="key\r""#);
 }
+
+fn find_subscription(manifest: &Value, host: &str, track: &str) -> Value {
+    let mut entries = manifest["subscriptions"].as_array().unwrap().iter();
+    entries.find(|it| it["host"] == host && it["track"] == track).cloned().unwrap_or_default()
+}
+
+/// Either order of each pair has the expected result.
+#[tokio::test]
+async fn commands_that_read_before_they_write_keep_a_concurrent_change() {
+    let cluster = Cluster::start().await;
+    let run_concurrently = |commands: [&[&str]; 2], key: String| {
+        let keyed = [commands[0], &["--idempotency-key", &key, "--timeout=60s"]].concat();
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| cluster.run_json(&[commands[1], &["--timeout=60s"]].concat()));
+            cluster.run_json(&keyed)
+        });
+        assert_eq!(cluster.run_json(&keyed)["version"], result["version"]);
+    };
+    let build_subscribe = |track, option| ["manifest", "subscribe", "host-01", track, option];
+    let (game, voice) = ("host-00/game", "host-00/voice");
+    for index in 0..15 {
+        cluster.run_json(&build_subscribe(game, "--quality=slot"));
+        let options = ["--priority=5", "--quality=source"].map(|it| build_subscribe(game, it));
+        run_concurrently([&options[0], &options[1]], format!("subscribe {index}"));
+        cluster.run_json(&build_subscribe(voice, "--bus=monitor"));
+        let commands: [&[&str]; 2] =
+            [&["talk", "stop", voice], &build_subscribe(voice, "--bus=program")];
+        run_concurrently(commands, format!("talk {index}"));
+        let manifest = cluster.get_json("manifest").await;
+        assert_eq!(find_subscription(&manifest, "host-01", game)["quality"], "source");
+        assert!(find_subscription(&manifest, "host-01", voice).is_object());
+    }
+}
+
+#[tokio::test]
+async fn talk_warns_of_the_speakers_own_broadcast_and_can_be_repeated_after_another_change() {
+    let cluster = Cluster::start().await;
+    let talk = ["talk", "start", "host-00/voice", "host-01", "--idempotency-key=cue"];
+    let change = json!({"operations": [
+        {"op": "unsubscribe", "host": "host-01", "track": "host-00/voice"},
+        {"op": "set_layout", "host": "host-00", "layout": {"slots": [{"name": "main"}]}},
+    ]});
+    assert_eq!(cluster.post_body("changes", change).await.0, 200);
+    let output = cluster.build_command(&talk).output().unwrap();
+    assert_contains(&String::from_utf8(output.stderr).unwrap(), "on air at host=\"host-00\"");
+    cluster.run_json(&["talk", "stop", "host-00/voice"]);
+    cluster.run_json(&["manifest", "subscribe", "host-02", "host-00/voice", "--bus=monitor"]);
+    let expected = cluster.get_json("manifest").await;
+    assert_contains(&cluster.run_text(&talk), "An earlier attempt");
+    assert_eq!(cluster.get_json("manifest").await, expected);
+}
+
+#[tokio::test]
+async fn a_new_priority_does_not_put_a_standby_voice_on_air() {
+    let cluster = Cluster::start().await;
+    let subscribe = ["manifest", "subscribe", "host-01", "host-00/voice"];
+    for (options, expected) in [(&["--standby"][..], true), (&["--priority=3"], true), (&[], false)]
+    {
+        cluster.run_json(&[&subscribe[..], options].concat());
+        let entry = find_subscription(&cluster.get_json("manifest").await, "host-01", subscribe[3]);
+        assert_eq!(entry["standby"] == true, expected, "options={options:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_text_of_a_file_stays_text_in_the_output_and_in_errors() {
+    let cluster = Cluster::start().await;
+    for (text, options) in [
+        ("[hosts.\"a\\u001b[2J\"]", &[][..]),
+        ("[hosts.\"a\\u009b2J\"]", &["--json"]),
+        ("[scenes.\"a\\u001b[2J\".host-00]\nlayout = 'missing'", &[]),
+        ("\u{1b}[2J = ", &[]),
+    ] {
+        std::fs::write(cluster.directory.path().join("text.toml"), text).unwrap();
+        let arguments = [&["manifest", "diff", "text.toml"], options].concat();
+        let output = cluster.build_command(&arguments).output().unwrap();
+        let printed = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(printed.contains("2J"), "{printed:?}");
+        assert!(!printed.contains(|it: char| it.is_control() && it != '\n'), "{printed:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_token_with_an_invisible_character_gets_an_error_that_names_its_file() {
+    let cluster = Cluster::start().await;
+    let token = format!("{}\u{200b}\n", cluster.description.token.0);
+    std::fs::write(cluster.directory.path().join("pasted.token"), token).unwrap();
+    cluster.assert_command_fails(
+        &["status", "--token-file=pasted.token"],
+        r#"token_file="pasted.token" contains character='\u{200b}'"#,
+    );
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn the_curl_examples_of_the_manual_reach_a_director_with_tls() {
+    let (_, section) = include_str!("../../../../docs/crew.md").split_once("Stream Deck").unwrap();
+    let script = section.split("```").nth(1).unwrap().strip_prefix("sh").unwrap();
+    let cluster = Cluster::start().await;
+    let output = (std::process::Command::new("bash").args(["-ec", script]))
+        .env("URL", cluster.get_pinned_url())
+        .env("TOKEN", &cluster.description.token.0)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "output={output:?}");
+    assert_eq!(cluster.get_json("manifest").await["current_scene"], "finale");
+    assert_eq!(cluster.get_json("edits").await["edits"][0]["operation"]["type"], "blank");
+}

@@ -252,7 +252,7 @@ impl DirectorState {
             Some(result) => return Ok((Response::AppliedOnce { nonce: result? }, None)),
             None => {}
         }
-        let command = Command { token_hash: None, action: action.clone(), ..*command };
+        let command = Command { action: action.clone(), ..*command };
         if let Some(session) = key_owner {
             return self.apply_invitation_once(
                 &command,

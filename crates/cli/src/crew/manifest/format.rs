@@ -8,7 +8,9 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::units::Bitrate;
 
 use super::ChangeReport;
-use crate::crew::output::{format_degradations, format_scalar, format_table, format_timestamp};
+use crate::crew::output::{
+    escape_controls, format_degradations, format_scalar, format_table, format_timestamp,
+};
 
 /// The operations of one change that the history prints; `--json` prints all.
 const MAX_SUMMARY_OPERATIONS: usize = 3;
@@ -142,6 +144,11 @@ pub(super) fn format_operations(operations: &[Operation]) -> String {
 }
 
 pub(super) fn format_operation(operation: &Operation) -> String {
+    // Nothing has validated the names of a file yet.
+    escape_controls(&describe_operation(operation))
+}
+
+fn describe_operation(operation: &Operation) -> String {
     match operation {
         Operation::AddHost { host, role, private } => {
             format!("add {}{} {host}", if *private { "private " } else { "" }, format_scalar(role))

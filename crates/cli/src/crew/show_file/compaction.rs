@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_protocol::layout::{Layout, Region, Slot};
 use trackmesh_protocol::manifest::SceneSubscription;
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::stage::PictureSize;
 
-use super::groups::{GROUP_PREFIX, get_publisher};
+use super::groups::{EXPORTED_GROUP_STEM, GROUP_PREFIX, get_publisher, strip_group_prefix};
 use super::shared_layout::{HOST_PLACEHOLDER, LayoutEntry, SharedLayout, SharedSlot};
 use super::{ShowFile, ShowHost, ShowSceneHost, Subscriptions, WrittenHost, WrittenShow};
 
@@ -41,8 +42,13 @@ fn partition_names<T: PartialEq>(
 impl ShowFile {
     /// Returns a file that expands to this one. Without `is_compact`, it has no groups.
     pub(super) fn factor_groups(&self, is_compact: bool) -> WrittenShow {
-        let mut names = self.hosts.iter().flat_map(BTreeMap::keys);
-        let is_compact = is_compact && !names.any(|name| name.starts_with(GROUP_PREFIX));
+        // A manifest of release 0.1.3 may have two spellings of a name, and exceed the limits.
+        let mut folded_names = BTreeSet::new();
+        let is_compact = is_compact
+            && self.hosts.iter().flat_map(BTreeMap::keys).all(|name| {
+                strip_group_prefix(name).is_none() && folded_names.insert(fold_name(name))
+            })
+            && self.fits_expansion_limits();
         let mut compaction = Compaction::default();
         let mut factor_hosts = |hosts: &BTreeMap<String, ShowHost>| match is_compact {
             true => compaction.factor_hosts(hosts),
@@ -60,7 +66,8 @@ impl ShowFile {
             (name.clone(), tables.collect())
         }));
         let hosts = self.hosts.as_ref().map(factor_hosts);
-        let groups = (1..).map(|number| format!("group-{number}")).zip(compaction.groups);
+        let groups =
+            (1..).map(|number| format!("{EXPORTED_GROUP_STEM}{number}")).zip(compaction.groups);
         let layouts = compaction.layouts.into_iter().map(|(_, shared)| shared);
         WrittenShow {
             format_version: self.format_version,
@@ -93,7 +100,7 @@ impl Compaction {
             self.groups.push(hosts.to_vec());
             self.groups.len() - 1
         });
-        format!("{GROUP_PREFIX}group-{}", index + 1)
+        format!("{GROUP_PREFIX}{EXPORTED_GROUP_STEM}{}", index + 1)
     }
 
     /// Returns the keys that cover `hosts`: one group, or else each host.

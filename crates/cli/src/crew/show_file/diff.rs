@@ -10,7 +10,10 @@ use trackmesh_protocol::manifest::{
 };
 use trackmesh_protocol::operation::Operation;
 
-use super::{ShowFile, ShowHost, ShowSceneHost, ShowTrack, Subscriptions};
+use super::{
+    ShowFile, ShowHost, ShowSceneHost, ShowTrack, Subscriptions, compute_composition_digest,
+    compute_program_digest,
+};
 
 #[derive(Clone, Copy, Default, Args)]
 pub struct DiffOptions {
@@ -77,10 +80,6 @@ impl ShowFile {
             }
             diff.set_tracks(name, get_host(name), target_host);
         }
-        let is_exported_on_scene = |name: &String, host: &ShowHost| {
-            self.current_scene == target.current_scene && self.is_in_current_scene(name)
-                || target.composition_digests.get(name) == Some(&host.compute_composition_digest())
-        };
         for name in self.hosts_on_scene.iter().filter(|_| leave_scene && target.hosts.is_none()) {
             diff.operations.push(Operation::LeaveScene { host: name.clone() });
         }
@@ -90,7 +89,7 @@ impl ShowFile {
             if is_on_scene && leave_scene {
                 diff.operations.push(Operation::LeaveScene { host: name.clone() });
             } else if is_on_scene
-                && !is_exported_on_scene(name, host)
+                && !self.is_exported_on_scene(&target, name, [host, target_host])
                 && !target_host.has_composition(&host.subscriptions, &host.layout)
             {
                 hosts_on_scene.push(name.clone());
@@ -125,6 +124,29 @@ impl ShowFile {
         }
         diff.operations.extend(new_relays);
         Ok(ShowDiff { operations: diff.operations, hosts_on_scene })
+    }
+
+    /// Returns whether `target` was exported while the host `name` showed the scene that it shows.
+    fn is_exported_on_scene(
+        &self,
+        target: &ShowFile,
+        name: &str,
+        [host, target_host]: [&ShowHost; 2],
+    ) -> bool {
+        let exported = target.composition_digests.get(name);
+        // The digests of release 0.3.0 include the monitor bus.
+        let shown = [compute_program_digest, compute_composition_digest]
+            .map(|compute_digest| compute_digest(&host.subscriptions, &host.layout));
+        if exported.is_some_and(|digest| shown.contains(digest)) {
+            return true;
+        }
+        // The name of the scene counts only with its content, which may have changed since.
+        let written = compute_program_digest(&target_host.subscriptions, &target_host.layout);
+        self.current_scene == target.current_scene
+            && self.find_scene_digest(name).is_some_and(|stored| {
+                target.find_scene_digest(name) == Some(written)
+                    || exported.is_none_or(|digest| *digest == stored)
+            })
     }
 }
 

@@ -155,9 +155,81 @@ fn an_invalid_group_or_layout_is_reported_with_its_value() {
         (TRIO.replace("label", "source = 'aoi/camera', label"), "both source and grid"),
         (TRIO.replace("@band/camera", "@band/screen"), "track=\"ren/screen\" is not"),
         (TRIO.replace("groups.band", conflict), "two groups of equal size give host="),
-        (format!("groups.all = {members:?}\n{}", String::from_iter(scenes)), "add over 2000000"),
+        (format!("groups.all = {members:?}\n{}", String::from_iter(scenes)), "over 250000 sub"),
     ] {
         let error = format!("{:#}", apply_text(&Manifest::default(), &text, true).unwrap_err());
+        assert!(error.contains(expected), "expected={expected:?} error={error}");
+    }
+}
+
+#[test]
+fn any_spelling_of_the_prefix_or_of_a_name_gives_the_same_show() {
+    let text = format!(
+        "{TRIO}[hosts.ren]\nsubscriptions = [{{ track = 'さくら/camera', priority = 9 }}]\n"
+    )
+    .replace("さくら", "ぼたん")
+    .replace("camera", "ビデオ")
+    .replace("tracks.ビデオ", "tracks.'ビデオ'")
+        + "[hosts.'ぼたん']\nprivate = true\n";
+    let expected = export_manifest(&build_manifest(&text));
+    for (clean, typed) in [("@", "＠"), ("ぼ", "ほ\u{3099}"), ("ビ", "ヒ\u{3099}")] {
+        // The first occurrence of a name may give the manifest its spelling.
+        for (offset, _) in text.match_indices(clean) {
+            let variant = format!("{}{typed}{}", &text[..offset], &text[offset + clean.len()..]);
+            let manifest = build_manifest(&variant);
+            assert_eq!(compute_diff(&manifest, &variant, true).unwrap(), [], "{variant}");
+            let export = export_manifest(&manifest).format_text(false).unwrap();
+            assert_eq!(ShowFile::parse_text(&export.replace(typed, clean)).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn a_full_width_prefix_is_a_host_only_beside_the_groups_of_an_export() {
+    let text = "groups.group-1 = ['＠aoi', 'ren']\nhosts.'＠group-1'.private = true";
+    let hosts = ShowFile::parse_text(text).unwrap().hosts.unwrap();
+    assert_eq!(Vec::from_iter(hosts.keys()), ["ren", "＠aoi"]);
+    let error = ShowFile::parse_text(&text.replace("group-1", "cast")).unwrap_err();
+    assert!(format!("{error:#}").contains("group=\"aoi\" is in neither"), "{error:#}");
+}
+
+#[test]
+fn equally_large_groups_that_disagree_are_an_error_in_any_order_unless_the_host_overrides_them() {
+    for values in 0..16 {
+        let text = String::from_iter((0..4).map(|index| {
+            let is_private = values >> index & 1 == 1;
+            format!("groups.g{index} = ['aoi']\nhosts.'@g{index}'.private = {is_private}\n")
+        }));
+        assert_eq!(ShowFile::parse_text(&text).is_ok(), [0, 15].contains(&values), "{text}");
+        ShowFile::parse_text(&format!("{text}hosts.aoi.private = true")).unwrap();
+    }
+}
+
+#[test]
+fn a_seat_is_a_source_in_a_layout_that_is_not_shared() {
+    let scene = "[scenes.solo.ren]\nlayout.slots = [{ name = 'main', source = '@lead/camera' }]";
+    let show = ShowFile::parse_text(&format!("{TRIO}{scene}")).unwrap();
+    assert_eq!(show.scenes["solo"]["ren"].layout.slots[0].source.as_deref(), Some("aoi/camera"));
+}
+
+#[test]
+fn a_small_file_that_expands_beyond_the_limits_is_refused() {
+    let members = Vec::from_iter((0..120).map(|index| index.to_string()));
+    let slots = Vec::from_iter((0..128).map(|index| format!("{{ name = '{index}' }}"))).join(",");
+    let build_grid = |label_bytes| {
+        let label = "x".repeat(label_bytes);
+        format!("layouts.all.slots = [{{ name = 't', grid = ['@all/v'], label = '{label}' }}]\n")
+    };
+    let long_label = format!("layout.slots = [{{ name = 'a', label = '{}' }}]", "x".repeat(99_999));
+    for (header, table, expected) in [
+        (build_grid(1), "layout = 'all'".to_owned(), "over 250000 subscriptions"),
+        (build_grid(10_000), "layout = 'all'".to_owned(), "label.length=10000"),
+        (String::new(), format!("layout.slots = [{slots}]"), "over 250000 subscriptions"),
+        (String::new(), long_label, "bytes of names and labels"),
+    ] {
+        let scenes = (0..20).map(|index| format!("scenes.{index}.'@all'.{table}\n"));
+        let text = format!("groups.all = {members:?}\n{header}{}", String::from_iter(scenes));
+        let error = format!("{:#}", ShowFile::parse_text(&text).map(drop).unwrap_err());
         assert!(error.contains(expected), "expected={expected:?} error={error}");
     }
 }

@@ -3,6 +3,7 @@
 mod compaction;
 mod diff;
 mod expansion;
+mod expansion_budget;
 #[cfg(test)]
 mod group_tests;
 mod groups;
@@ -27,6 +28,7 @@ use trackmesh_protocol::limits::MAX_SHOW_FILE_BYTES;
 use trackmesh_protocol::manifest::{
     Bus, HostRole, Quality, Rendition, SceneSubscription, TrackKind, get_default_input_delay_ms,
 };
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::parse_error::describe_data_error;
 use trackmesh_protocol::units::{Bitrate, HumanDuration};
 use trackmesh_support::read_limited_text_file;
@@ -116,9 +118,10 @@ impl ShowFile {
             .with_context(|| format!("invalid show file {path:?}"))
     }
 
-    fn is_in_current_scene(&self, host: &str) -> bool {
-        let scene = self.current_scene.as_ref().and_then(|name| self.scenes.get(name));
-        scene.is_some_and(|hosts| hosts.contains_key(host))
+    /// Returns the digest of what the current scene gives `host`.
+    fn find_scene_digest(&self, host: &str) -> Option<String> {
+        let entry = self.scenes.get(self.current_scene.as_ref()?)?.get(host)?;
+        Some(compute_program_digest(&entry.subscriptions, &entry.layout))
     }
 
     fn parse_text(text: &str) -> anyhow::Result<Self> {
@@ -152,8 +155,20 @@ impl ShowFile {
 
 impl From<ManifestView> for ShowFile {
     fn from(manifest: ManifestView) -> Self {
+        Self::describe_manifest(manifest, &Self::default())
+    }
+}
+
+impl ShowFile {
+    /// Omits the monitors that `target` does not list, because their processes add and remove them.
+    pub fn describe_manifest(manifest: ManifestView, target: &Self) -> Self {
+        let is_listed = |name: &str| {
+            let folded_name = fold_name(name);
+            target.hosts.iter().flatten().any(|(other, _)| fold_name(other) == folded_name)
+        };
         let mut hosts = BTreeMap::<String, ShowHost>::new();
-        for view in manifest.hosts.into_iter().filter(|view| view.role != HostRole::Monitor) {
+        let views = manifest.hosts.into_iter();
+        for view in views.filter(|view| view.role != HostRole::Monitor || is_listed(&view.host)) {
             let host = hosts.entry(view.host).or_default();
             host.role = Some(view.role).filter(|role| !is_default(role));
             host.private = view.private.then_some(true);
@@ -195,17 +210,24 @@ impl From<ManifestView> for ShowFile {
         };
         show.composition_digests = (hosts.iter())
             .filter(|(name, _)| show.hosts_on_scene.contains(name))
-            .map(|(name, host)| (name.clone(), host.compute_composition_digest()))
+            .map(|(name, host)| {
+                (name.clone(), compute_program_digest(&host.subscriptions, &host.layout))
+            })
             .collect();
         Self { hosts: Some(hosts), ..show }
     }
 }
 
-impl ShowHost {
-    fn compute_composition_digest(&self) -> String {
-        let composition = serde_json::json!([self.subscriptions, self.layout]);
-        hex::encode(&Secret(composition.to_string()).compute_hash().0[..8])
-    }
+fn compute_composition_digest(subscriptions: &Subscriptions, layout: &Layout) -> String {
+    let composition = serde_json::json!([subscriptions, layout]);
+    hex::encode(&Secret(composition.to_string()).compute_hash().0[..8])
+}
+
+/// Identifies what a host shows, of which its monitor bus is no part.
+fn compute_program_digest(subscriptions: &Subscriptions, layout: &Layout) -> String {
+    let mut program = subscriptions.clone();
+    program.0.retain(|track, _| !subscriptions.is_on_monitor(track));
+    compute_composition_digest(&program, layout)
 }
 
 /// By track name. In a file, a list of `"HOST/TRACK"` or `{ track, priority, standby, quality, bus }`.

@@ -7,8 +7,10 @@ use serde::de::value::MapAccessDeserializer;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use trackmesh_protocol::layout::{ChromaKey, Layout, Region, Slot, deserialize_canvas_size};
-use trackmesh_protocol::limits::MAX_SLOTS_PER_LAYOUT;
+use trackmesh_protocol::limits::{MAX_LABEL_BYTES, MAX_SLOTS_PER_LAYOUT};
+use trackmesh_protocol::name::validate_spelling_length;
 use trackmesh_protocol::stage::PictureSize;
+use trackmesh_protocol::validation::validate_range;
 
 use super::groups::{Groups, get_publisher};
 use super::is_default;
@@ -90,6 +92,16 @@ impl SharedLayout {
         let mut layout = Layout { slots: Vec::new(), background, canvas_size };
         for slot in &self.slots {
             let name = &slot.name;
+            // These texts are copied to each tile.
+            validate_spelling_length("name", name)?;
+            let texts = [
+                ("label.length", slot.label.as_ref()),
+                ("chroma_key.color.length", slot.chroma_key.as_ref().map(|key| &key.color)),
+            ];
+            for (parameter, text) in texts {
+                let min_bytes = text.map_or(0, |it| it.replace(HOST_PLACEHOLDER, "-").len());
+                validate_range(parameter, min_bytes, 0..=MAX_LABEL_BYTES)?;
+            }
             let mut sources = Vec::new();
             for source in slot.source.iter().chain(slot.grid.iter().flatten()) {
                 sources.extend(groups.list_tracks(source)?);
@@ -107,13 +119,29 @@ impl SharedLayout {
                 }
                 _ if slot.columns.is_some() => bail!("slot={name:?} has columns but no grid"),
                 (Some(source), _) if sources.len() > 1 => {
-                    bail!("source={source:?} of slot={name:?} has several hosts; use grid = [...]")
+                    bail!(describe_many_sources(name, source))
                 }
                 _ => layout.slots.push(slot.build_slot(name.clone(), sources.pop(), slot.region)),
             }
         }
         Ok(layout)
     }
+}
+
+/// Replaces the seats in the sources of a layout that is not shared.
+pub(super) fn resolve_seats(layout: &mut Layout, groups: &Groups) -> anyhow::Result<()> {
+    for Slot { name, source, .. } in &mut layout.slots {
+        if let Some(written) = source {
+            let mut sources = groups.list_tracks(written)?;
+            ensure!(sources.len() <= 1, describe_many_sources(name, written));
+            *source = sources.pop();
+        }
+    }
+    Ok(())
+}
+
+fn describe_many_sources(slot: &str, source: &str) -> String {
+    format!("source={source:?} of slot={slot:?} has several hosts; use grid = [...] in [layouts]")
 }
 
 impl SharedSlot {

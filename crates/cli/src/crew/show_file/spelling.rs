@@ -10,26 +10,26 @@ use super::{ShowFile, Subscriptions};
 
 impl ShowFile {
     pub(super) fn adopt_spellings(&mut self, current: &ShowFile) -> Result<(), InvalidValue> {
-        let current_hosts = || current.hosts.iter().flatten();
-        let tracks = Vec::from_iter(current_hosts().flat_map(|(name, host)| {
-            host.tracks.keys().map(move |track| format!("{name}/{track}"))
-        }));
-        let names =
-            NameIndex::new(current_hosts().map(|(name, _)| name), &tracks, current.scenes.keys());
-        let resolve_host = |host: &mut String| names.resolve_host(host);
-        let mut no_hosts = BTreeMap::new();
-        let hosts = self.hosts.as_mut().unwrap_or(&mut no_hosts);
-        resolve_keys("hosts", hosts, resolve_host)?;
-        for (name, host) in hosts {
+        let names = index_names(&[current]);
+        if let Some(hosts) = &mut self.hosts {
+            resolve_keys("hosts", hosts, |host| names.resolve_host(host))?;
+        }
+        for (name, host) in self.hosts.iter_mut().flatten() {
             resolve_keys("tracks", &mut host.tracks, |local_name| {
                 let mut track = format!("{name}/{local_name}");
                 names.resolve_track(&mut track);
                 *local_name = track.split_once('/').unwrap_or_default().1.to_owned();
             })?;
+        }
+        // A new name has the spelling with which the file declares it.
+        let scene_names = names;
+        let names = index_names(&[current, self]);
+        let resolve_host = |host: &mut String| names.resolve_host(host);
+        for host in self.hosts.iter_mut().flat_map(BTreeMap::values_mut) {
             resolve_composition(&names, &mut host.subscriptions, &mut host.layout)?;
         }
-        self.current_scene.iter_mut().for_each(|name| names.resolve_scene_name(name));
-        resolve_keys("scenes", &mut self.scenes, |name| names.resolve_scene_name(name))?;
+        self.current_scene.iter_mut().for_each(|name| scene_names.resolve_scene_name(name));
+        resolve_keys("scenes", &mut self.scenes, |name| scene_names.resolve_scene_name(name))?;
         for hosts in self.scenes.values_mut() {
             resolve_keys("host", hosts, resolve_host)?;
             for host in hosts.values_mut() {
@@ -38,6 +38,16 @@ impl ShowFile {
         }
         Ok(())
     }
+}
+
+fn index_names(shows: &[&ShowFile]) -> NameIndex {
+    let hosts = shows.iter().flat_map(|show| show.hosts.iter().flatten());
+    let tracks =
+        Vec::from_iter(hosts.clone().flat_map(|(name, host)| {
+            host.tracks.keys().map(move |track| format!("{name}/{track}"))
+        }));
+    let scenes = shows.iter().flat_map(|show| show.scenes.keys());
+    NameIndex::new(hosts.map(|(name, _)| name), &tracks, scenes)
 }
 
 fn resolve_composition(

@@ -25,7 +25,9 @@ pub(super) fn compute_diff(
     prune: bool,
 ) -> anyhow::Result<Vec<Operation>> {
     let options = DiffOptions { prune, leave_scene: false };
-    Ok(export_manifest(manifest).compute_diff(ShowFile::parse_text(text)?, options)?.operations)
+    let target = ShowFile::parse_text(text)?;
+    let current = ShowFile::describe_manifest(manifest.into(), &target);
+    Ok(current.compute_diff(target, options)?.operations)
 }
 
 pub(super) fn apply_text(manifest: &Manifest, text: &str, prune: bool) -> anyhow::Result<Manifest> {
@@ -241,4 +243,65 @@ fn an_export_changes_a_host_after_a_scene_was_taken_for_another_host() {
 
     let operations = compute_diff(&take_scene(&solo, "second"), &edited, false).unwrap();
     assert!(matches!(operations[..], [Operation::Subscribe { .. }]), "{operations:?}");
+}
+
+fn apply_json(manifest: &Manifest, operations: serde_json::Value) -> Manifest {
+    let operations: Vec<Operation> = serde_json::from_value(operations).unwrap();
+    manifest.apply_operations(&operations).unwrap()
+}
+
+fn take_scene(manifest: &Manifest, name: &str) -> Manifest {
+    manifest.apply_operations(&[Operation::TakeScene { name: name.into() }]).unwrap()
+}
+
+#[test]
+fn an_export_under_a_scene_with_other_content_does_not_take_that_scene_off_air() {
+    let export = export_manifest(&take_scene(&build_manifest(DUET), "solo")).format_text(false);
+    let (hosts, scenes) = export.as_ref().unwrap().split_once("[scenes.").unwrap();
+    let text = format!("{hosts}[scenes.{}", scenes.replace("aoi/extra", "aoi/main"));
+    let manifest = take_scene(&build_manifest(&text), "solo");
+    assert_eq!(compute_diff(&manifest, &text, false).unwrap(), []);
+}
+
+#[test]
+fn an_export_can_be_edited_repeatedly_and_during_talkback() {
+    let scenes = "layout.slots = [{ name = 'first' }]\n[scenes.other.aoi]\n";
+    let talk = serde_json::json!([
+        {"op": "add_track", "track": "aoi/mic", "kind": "audio", "bitrate_bps": 64000},
+        {"op": "subscribe", "host": "さくら", "track": "aoi/mic", "bus": "monitor"},
+    ]);
+    for (last_scene, names) in [("solo", &["second", "third"][..]), ("other", &["second"])] {
+        for replaced_count in [1, 2] {
+            let manifest = take_scene(&build_manifest(&format!("{DUET}{scenes}")), "solo");
+            let manifest = take_scene(&manifest, last_scene);
+            let export = export_manifest(&manifest).format_text(false).unwrap();
+            let mut manifest = apply_json(&manifest, talk.clone());
+            for name in names {
+                let text = export.replacen("first", name, replaced_count);
+                manifest = apply_text(&manifest, &text, false).unwrap();
+                let hosts = export_manifest(&manifest).hosts.unwrap();
+                assert_eq!(hosts["さくら"].layout.slots[0].name, *name, "last_scene={last_scene}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_file_with_a_monitor_can_be_applied_again_and_prunes_no_other_monitor() {
+    let text = format!("{DUET}[hosts.wall]\nrole = 'monitor'\nprivate = true");
+    let addition = serde_json::json!([{"op": "add_host", "host": "crew", "role": "monitor"}]);
+    let manifest = apply_json(&build_manifest(&text), addition);
+    assert_eq!(compute_diff(&manifest, &text, true).unwrap(), []);
+}
+
+#[test]
+fn an_export_escapes_the_control_characters_of_a_label() {
+    for label in ["\u{9b}2J", "\"\\\u{9b}\u{7f}", "a\nb\u{1b}'"] {
+        let layout = serde_json::json!({"slots": [{"name": "main", "label": label}]});
+        let operations = serde_json::json!([{"op": "set_layout", "host": "aoi", "layout": layout}]);
+        let show = export_manifest(&apply_json(&build_manifest(DUET), operations));
+        let text = show.format_text(true).unwrap();
+        assert!(!text.contains(|it: char| it.is_control() && it != '\n'), "{text:?}");
+        assert_eq!(ShowFile::parse_text(&text).unwrap(), show);
+    }
 }

@@ -5,6 +5,7 @@ use std::fmt::Write;
 use toml::{Table, Value};
 
 use super::ShowFile;
+use crate::crew::output::escape_controls;
 
 /// The tables at the top of a file, in order, with the levels of keys in each one's headers.
 const SECTIONS: [(&str, usize); 4] = [("groups", 0), ("layouts", 1), ("hosts", 1), ("scenes", 2)];
@@ -46,10 +47,10 @@ fn write_values(text: &mut String, prefix: &str, table: &Table) -> std::fmt::Res
             ("subscriptions", Value::Array(elements)) if elements.is_empty() => {}
             ("slots" | "layout.slots", Value::Array(slots)) if slots.len() > 1 => {
                 writeln!(text, "{path} = [")?;
-                slots.iter().try_for_each(|slot| writeln!(text, "    {slot},"))?;
+                slots.iter().try_for_each(|slot| writeln!(text, "    {},", format_value(slot)))?;
                 writeln!(text, "]")?;
             }
-            _ => writeln!(text, "{path} = {value}")?,
+            _ => writeln!(text, "{path} = {}", format_value(value))?,
         }
     }
     Ok(())
@@ -57,5 +58,21 @@ fn write_values(text: &mut String, prefix: &str, table: &Table) -> std::fmt::Res
 
 fn format_key(key: &str) -> String {
     let is_bare = key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
-    if is_bare { key.to_owned() } else { Value::from(key).to_string() }
+    if is_bare { key.to_owned() } else { format_value(&key.into()) }
+}
+
+/// The library writes C1 controls raw, and some strings in a form that has no escapes.
+fn format_value(value: &Value) -> String {
+    match value {
+        Value::String(text) => escape_controls(&serde_json::json!(text).to_string()),
+        Value::Array(elements) => {
+            format!("[{}]", Vec::from_iter(elements.iter().map(format_value)).join(", "))
+        }
+        Value::Table(table) if !table.is_empty() => {
+            let entries = (table.iter())
+                .map(|(key, value)| format!("{} = {}", format_key(key), format_value(value)));
+            format!("{{ {} }}", Vec::from_iter(entries).join(", "))
+        }
+        _ => value.to_string(),
+    }
 }

@@ -204,6 +204,12 @@ fn the_revocation_of_a_token_removes_only_the_monitors_that_it_has_invited() {
                 hash: create_join(index, 0).invitation.compute_hash(),
                 expires_at: SessionTimestamp(3600 * SECOND_US),
             };
+            let action = Action::ApplyOnce {
+                idempotency_key: index.to_string(),
+                request_hash: hash,
+                nonce: [0; 2],
+                action: Box::new(action),
+            };
             let command =
                 Command { token_hash: Some(hash), ..Command::new(replica.timestamp, action) };
             replica.state.apply_command(&command).0.unwrap();
