@@ -1,5 +1,7 @@
 # Restarting beside a dead replica
 
+This is the design of release 0.3.0. It [lost saved changes](bugs/restart-record-loses-change.md), and [witness leases](witness-lease.md) have replaced it.
+
 **Problem.** In a group of three, X is dead, Y runs and Z restarts. Z assumes that its disk was rolled back, and neither source of its
 [floor](startup-floor.md) exists, so every change and `blank` waits for `trust-disk`.
 

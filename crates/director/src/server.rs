@@ -69,9 +69,6 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
         let (consensus, messages) = Consensus::open(replica, disk, transport.clone())
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
-        if let Some(store) = platform.open_volatile_store(&consensus.replica_id().to_string()) {
-            consensus.attach_volatile_store(store);
-        }
         tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");
         drop(context);
         let restored_at_us = group.restored_at_us;

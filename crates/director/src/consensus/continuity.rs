@@ -33,7 +33,7 @@ struct Reading(u64, Duration);
 /// Accompanies each Raft request and reply.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ClockStamp {
-    sender: ReplicaId,
+    pub(super) sender: ReplicaId,
     reading: Reading,
     /// What the receiver's clock had reached when the stamp was made. A delay keeps that true.
     lower_bounds: Vec<Reading>,
@@ -47,14 +47,6 @@ pub(crate) struct ClockState {
     /// Excludes gaps, which may be jumps of this clock.
     running_time: Duration,
     /// For each peer and run, a reading and the `running_time` at its arrival.
-    peers: BTreeMap<ReplicaId, VecDeque<(Reading, Duration)>>,
-}
-
-/// A [`ClockState`] for the next process of the replica.
-#[derive(Serialize, Deserialize)]
-pub(super) struct SavedClock {
-    reading: Reading,
-    running_time: Duration,
     peers: BTreeMap<ReplicaId, VecDeque<(Reading, Duration)>>,
 }
 
@@ -118,24 +110,9 @@ impl Continuity {
         cause.unwrap_or_default()
     }
 
-    /// Reads the clock. Returns `None` after a discontinuity.
-    pub fn save_clock(&self) -> Option<SavedClock> {
-        let mut state = self.state.lock();
-        let reading = self.read_clock(&mut state);
-        let (running_time, peers) = (state.running_time, state.peers.clone());
-        self.discontinuity.borrow().is_none().then_some(SavedClock { reading, running_time, peers })
-    }
-
-    /// Continues the run of an earlier process as after a pause of `gap`. Returns false, and changes
-    /// nothing, if that pause would be a discontinuity.
-    pub fn resume_clock(&self, saved: &SavedClock, gap: Duration) -> bool {
-        let (Reading(run_id, time), read_at) = (saved.reading, Instant::now());
-        let Some(started_at) = read_at.checked_sub(time + gap).filter(|_| gap <= MAX_GAP) else {
-            return false;
-        };
-        let (running_time, peers) = (saved.running_time, saved.peers.clone());
-        *self.state.lock() = ClockState { run_id, started_at, read_at, running_time, peers };
-        true
+    /// Call it every [`READING_INTERVAL`].
+    pub fn check_clock(&self) {
+        self.read_clock(&mut self.state.lock());
     }
 
     fn read_clock(&self, state: &mut ClockState) -> Reading {

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::type_config::alias::LeaderIdOf;
 use openraft::{LinearizerOption, ReadPolicy};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::time::timeout;
 
+use super::floor::StorageReport;
 use super::raft_network::AppendRejection;
 use super::replica::Consensus;
 use super::rpc::{LeaderRequest, RaftRequest, Reply, Request, encode_reply};
@@ -20,6 +23,11 @@ use super::types::{
 
 /// The stored form of a change within the request limits has up to about 40 MB.
 const MAX_COMMAND_BYTES: usize = 64 << 20;
+/// Bounds the commands that a leader has appended and not yet applied.
+pub(super) const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// What a shorter command counts as, which limits the backlog to 4,096 entries.
+const MIN_BACKLOG_ENTRY_BYTES: usize = 4 << 10;
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read takes up to two round trips, which can exceed openraft's default, the leader's lease.
 const READ_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -41,13 +49,26 @@ impl<S: ReplicatedState> Consensus<S> {
                 )))
             }
             Request::Raft { stamp, request, .. } => {
-                self.inner.continuity.serve_request(stamp, self.handle_raft_request(request)).await
+                let (sender, is_quorum_request) = (stamp.sender, request.is_quorum_request());
+                self.inner.leases.record_contact(sender);
+                let handler = async {
+                    let reply = self.handle_raft_request(sender, request).await;
+                    if is_quorum_request {
+                        self.inner.leases.wait_until_permitted(sender).await;
+                    }
+                    reply
+                };
+                self.inner.continuity.serve_request(stamp, handler).await
             }
             Request::Leader(request) => self.handle_leader_request(request).await,
             Request::Message { sender, body, .. } => {
                 encode_reply(&self.queue_message(sender, body.into(), None)?)
             }
             Request::InspectStorage => encode_reply(&self.inspect_storage()),
+            Request::PrepareStart { sender } => {
+                let lease = self.hand_over_lease(sender);
+                encode_reply(&StorageReport { lease, ..self.inspect_storage() })
+            }
             Request::GetStatus => encode_reply(&self.get_status()),
             Request::GetPosition => encode_reply(&self.get_position()),
             Request::TrustDisk => encode_reply(&self.trust_disk()?),
@@ -55,15 +76,16 @@ impl<S: ReplicatedState> Consensus<S> {
                 self.observe_membership(&latest);
                 encode_reply(&self.observe_committed_membership(&committed))
             }
-            Request::Probe { sender } => self.handle_probe(sender),
+            Request::Probe { sender, applied } => self.handle_probe(sender, applied),
             Request::OpenConnection(_) | Request::ProbePath { .. } => encode_reply(&()),
         }
     }
 
-    async fn handle_raft_request(&self, request: RaftRequest) -> Reply {
-        let raft = self.get_raft()?;
+    async fn handle_raft_request(&self, sender: ReplicaId, request: RaftRequest) -> Reply {
+        let raft = self.get_raft();
         match request {
             RaftRequest::AppendEntries(request) | RaftRequest::Heartbeat(request) => {
+                let raft = raft?;
                 let log_ids = request.entries.iter().map(|entry| entry.log_id);
                 let log_ids = log_ids.chain(request.prev_log_id).chain(request.leader_commit);
                 self.check_leader_log(request.vote, log_ids)?;
@@ -73,22 +95,26 @@ impl<S: ReplicatedState> Consensus<S> {
             RaftRequest::PreVote(request) => {
                 self.check_floor(request.last_log_id)?;
                 self.check_no_transfer()?;
-                encode_result(raft.pre_vote(request).await)
+                encode_result(raft?.pre_vote(request).await)
             }
             RaftRequest::Vote(request) => {
                 self.check_floor(request.last_log_id)?;
-                encode_result(raft.vote(request).await)
+                encode_result(raft?.vote(request).await)
             }
             RaftRequest::InstallSnapshot { vote, meta, state } => {
                 self.check_leader_log(vote, meta.last_log_id)?;
                 let snapshot = Snapshot { meta, snapshot: Box::pin(async { Ok(state.into()) }) };
-                encode_result(raft.install_full_snapshot(vote, snapshot).await)
+                encode_result(raft?.install_full_snapshot(vote, snapshot).await)
             }
             RaftRequest::CompareClocks => encode_reply(&()),
+            RaftRequest::Lease(request) => self.handle_lease_request(sender, request),
+            RaftRequest::ReadLog { last_log_id } => {
+                encode_reply(&self.inner.log_store.list_entries_after(last_log_id))
+            }
             RaftRequest::TransferLeader(request) => {
                 // The target of a transfer campaigns even while elections are disabled.
                 self.check_floor(self.inner.log_store.get_last_log_id())?;
-                encode_result(raft.handle_transfer_leader(request).await)
+                encode_result(raft?.handle_transfer_leader(request).await)
             }
         }
     }
@@ -157,12 +183,16 @@ impl<S: ReplicatedState> Consensus<S> {
         // A committed entry that cannot be decoded would stop every replica.
         let preparation = self.inner.state_machine.prepare_command(command.clone()).await;
         preparation.map_err(ConsensusError::from_rejection)?;
+        let backlog_permit = self.reserve_backlog(&command).await?;
         let (responder, completion) = ProgressResponder::complete_only();
         let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
         self.wait_for_lease().await;
         let raft = self.get_raft()?;
         let write = raft.write(command).with_leader(leader_id).responder(responder);
         write.await.map_err(ConsensusError::from_interruption)?;
+        // The entry stays in the backlog after its caller has timed out.
+        let completion = tokio::spawn(completion.inspect(|_| drop(backlog_permit)));
+        let completion = completion.map(|result| result.ok()?.ok());
         let mut leadership = self.watch_leadership();
         let completion = tokio::select! {
             biased;
@@ -173,16 +203,32 @@ impl<S: ReplicatedState> Consensus<S> {
             }
         };
         match completion {
-            Ok(Ok(written)) => Ok((written.log_id, written.data)),
-            Ok(Err(ClientWriteError::ForwardToLeader(rejection))) => {
+            Some(Ok(written)) => Ok((written.log_id, written.data)),
+            Some(Err(ClientWriteError::ForwardToLeader(rejection))) => {
                 Err(ConsensusError::Unavailable(format!(
                     "replica={} cannot write as the leader of term={term}: {:?}",
                     self.inner.config.address, rejection.reason
                 )))
             }
-            Ok(Err(error)) => Err(ConsensusError::from_interruption(error)),
-            Err(_) => Err(ConsensusError::from_interruption("the leader stopped")),
+            Some(Err(error)) => Err(ConsensusError::from_interruption(error)),
+            None => Err(ConsensusError::from_interruption("the leader stopped")),
         }
+    }
+
+    /// Waits for room in the backlog. A large command takes at most half, so that others can follow it.
+    async fn reserve_backlog(
+        &self,
+        command: &EncodedCommand,
+    ) -> Result<OwnedSemaphorePermit, ConsensusError> {
+        let byte_count = command.0.len().clamp(MIN_BACKLOG_ENTRY_BYTES, MAX_BACKLOG_BYTES / 2);
+        let acquisition = self.inner.backlog_permits.clone().acquire_many_owned(byte_count as u32);
+        timeout(BACKLOG_TIMEOUT, acquisition).await.ok().and_then(Result::ok).ok_or_else(|| {
+            ConsensusError::Unavailable(format!(
+                "the leader, replica={}, has a full backlog of uncommitted changes; check the links \
+                 between the replicas and their disks",
+                self.inner.config.address
+            ))
+        })
     }
 
     pub(super) fn queue_message(

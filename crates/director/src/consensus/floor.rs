@@ -5,7 +5,7 @@
 //!
 //! 1. from an entry that the others commit without it,
 //! 2. as the maximum over the storage of all other voters, or
-//! 3. from the restart record of its previous process, if its disk has reached that.
+//! 3. from the storage of the witness of its previous process; see `witness`.
 //!
 //! The stored membership may be rolled back too, so the voters also come from the group file and
 //! from what other replicas report.
@@ -16,8 +16,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -25,11 +25,11 @@ use trackmesh_director_core::StorageSummary;
 
 use super::membership::{is_majority, list_voter_addresses};
 use super::replica::Consensus;
-use super::restart_record::Bounds;
-use super::rpc::{LeaderRequest, Request, call_replica, run_hedged};
+use super::rpc::{LeaderRequest, RaftRequest, Request, call_replica, run_hedged, wait_for_reply};
 use super::types::{
-    ConsensusError, LogId, Membership, ReplicaId, ReplicatedState, StoredMembership, Vote,
+    ConsensusError, Entry, LogId, Membership, ReplicaId, ReplicatedState, StoredMembership, Vote,
 };
+use super::witness::InheritedLease;
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -38,18 +38,34 @@ pub(super) const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const SOLE_VOTER_DELAY: Duration = Duration::from_millis(1500);
 const MAX_SKIPPED_TERMS: u64 = 1 << 16;
 
+/// The greatest vote and log ID of a replica.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Bounds {
+    pub vote: Option<Vote>,
+    pub log_id: Option<LogId>,
+}
+
+impl Bounds {
+    pub fn raise_to(self, other: Self) -> Self {
+        let vote = if other.vote > self.vote { other.vote } else { self.vote };
+        Self { vote, log_id: self.log_id.max(other.log_id) }
+    }
+}
+
 /// What a replica has stored. It answers with this also before its Raft runs.
 #[derive(Serialize, Deserialize)]
 pub(super) struct StorageReport {
     pub replica_id: ReplicaId,
-    vote: Option<Vote>,
+    pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: StoredMembership,
     /// The address that the replica advertises.
     pub address: String,
     /// The addresses in its group file. Empty once it is ready, as its membership is then current.
-    seed_addresses: Vec<String>,
+    pub seed_addresses: Vec<String>,
     pub is_leader: bool,
+    /// Only in the reply to [`Request::PrepareStart`].
+    pub lease: Option<InheritedLease>,
 }
 
 impl StorageReport {
@@ -94,8 +110,8 @@ pub(crate) enum FloorMutation {
     SkipFloor,
     /// Waits for the floor and stores its vote, but then votes for any candidate.
     IgnoreLogId,
-    /// Accepts any disk beside a restart record.
-    IgnoreRecordedBounds,
+    /// Grants leases, but sends its acknowledgements to any peer.
+    IgnoreLease,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -122,6 +138,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 config.seed_addresses.clone()
             },
             is_leader: leadership.is_leader,
+            lease: None,
         }
     }
 
@@ -143,6 +160,23 @@ impl<S: ReplicatedState> Consensus<S> {
         run_hedged(timeout / 4, send_request).await
     }
 
+    /// As [`Self::call_hedged`], but fails if this replica has returned to a snapshot of its memory.
+    pub(super) async fn call_with_stamps<T: DeserializeOwned>(
+        &self,
+        target: ReplicaId,
+        address: &str,
+        request: RaftRequest,
+        timeout: Duration,
+    ) -> Result<T, ConsensusError> {
+        let (transport, continuity) = (&self.inner.transport, &self.inner.continuity);
+        let send_request = || {
+            let request = continuity.create_request(target, request.clone());
+            let reply = transport.send_request(address, request);
+            wait_for_reply(reply.map(|reply| continuity.open_reply(reply)), address, timeout)
+        };
+        run_hedged(timeout / 4, send_request).await
+    }
+
     pub(super) fn observe_membership(&self, membership: &StoredMembership) {
         let mut reported = self.inner.reported_membership.lock();
         if membership.log_id() > reported.log_id() {
@@ -152,19 +186,30 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Polls every known replica and every voter that those know, until one is the leader.
     pub(super) async fn poll_replicas(&self) -> PollResult {
-        let reports = self.collect_reports(|report| report.is_leader).await;
-        match reports
-            .iter()
-            .find(|(address, report)| report.is_leader && **address != self.inner.config.address)
-        {
-            Some((address, _)) => PollResult::LeaderFound { address: address.clone() },
+        let reports =
+            self.collect_reports(&Request::InspectStorage, |report| report.is_leader).await;
+        match self.find_leader_address(&reports) {
+            Some(address) => PollResult::LeaderFound { address },
             None => PollResult::NoLeader(reports),
         }
     }
 
+    fn find_leader_address(&self, reports: &StorageReports) -> Option<String> {
+        let mut others =
+            reports.iter().filter(|(address, _)| **address != self.inner.config.address);
+        others.find(|(_, report)| report.is_leader).map(|(address, _)| address.clone())
+    }
+
     /// Stops early at a report for which `is_sufficient` holds.
-    async fn collect_reports(&self, is_sufficient: fn(&StorageReport) -> bool) -> StorageReports {
-        let fetch_report = |address: String| async { (self.fetch_report(&address).await, address) };
+    async fn collect_reports(
+        &self,
+        request: &Request,
+        is_sufficient: fn(&StorageReport) -> bool,
+    ) -> StorageReports {
+        let fetch_report = |address: String| async {
+            let report = self.call_hedged::<StorageReport>(&address, request.clone(), POLL_TIMEOUT);
+            (report.await, address)
+        };
         let own_address = &self.inner.config.address;
         let mut polled_addresses = self.list_peer_addresses();
         let mut pending: FuturesUnordered<_> =
@@ -188,55 +233,74 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Waits until the floor is known. Raft must not run yet, or this replica would take part in
-    /// committing its own floor.
-    pub(super) async fn acquire_floor(&self) -> Floor {
+    /// committing its own floor. Without a leader, it also returns the report of a replica whose last
+    /// entry is the floor.
+    pub(super) async fn acquire_floor(&self) -> (Floor, Option<StorageReport>) {
         #[cfg(test)]
         if self.inner.config.floor_mutation == Some(FloorMutation::SkipFloor) {
-            return Floor { vote: None, log_id: None };
+            return (Floor { vote: None, log_id: None }, None);
         }
         let started_at = Instant::now();
+        let request = Request::PrepareStart { sender: self.replica_id() };
         loop {
-            let floor = match self.poll_replicas().await {
-                PollResult::LeaderFound { address } => match self.request_floor(&address).await {
-                    // A leader cannot commit without this replica beside a stalled disk.
-                    None => self.compute_floor(&self.collect_reports(|_| false).await),
-                    floor => floor,
-                },
-                PollResult::NoLeader(_)
-                    if self.list_peer_addresses().is_empty()
-                        && started_at.elapsed() < SOLE_VOTER_DELAY =>
-                {
-                    None
+            let is_sufficient = |report: &StorageReport| report.is_leader || report.lease.is_some();
+            let mut reports = self.collect_reports(&request, is_sufficient).await;
+            let mut floor = self.inherit_floor(&reports);
+            if floor.is_none()
+                && let Some(address) = self.find_leader_address(&reports)
+            {
+                floor = self.request_floor(&address).await;
+                // A leader cannot commit without this replica beside a stalled disk.
+                if floor.is_none() {
+                    reports = self.collect_reports(&request, |report| report.lease.is_some()).await;
+                    floor = self.inherit_floor(&reports);
                 }
-                PollResult::NoLeader(reports) => self.compute_floor(&reports),
-            };
-            match floor.or_else(|| self.find_recorded_floor()) {
-                #[cfg(test)]
-                Some(floor)
-                    if self.inner.config.floor_mutation == Some(FloorMutation::IgnoreLogId) =>
-                {
-                    return Floor { log_id: None, ..floor };
-                }
-                Some(floor) => {
-                    self.inner.floor.lock().missing_addresses.clear();
-                    return floor;
-                }
-                None => tokio::time::sleep(POLL_INTERVAL).await,
             }
+            let is_listening =
+                self.list_peer_addresses().is_empty() && started_at.elapsed() < SOLE_VOTER_DELAY;
+            if floor.is_none() && !is_listening {
+                floor = self.compute_floor(&reports);
+            }
+            let Some(floor) = floor else {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            };
+            #[cfg(test)]
+            if self.inner.config.floor_mutation == Some(FloorMutation::IgnoreLogId) {
+                return (Floor { log_id: None, ..floor }, None);
+            }
+            self.inner.floor.lock().missing_addresses.clear();
+            let is_holder = |report: &StorageReport| {
+                !report.is_leader && report.lease.is_none() && report.last_log_id == floor.log_id
+            };
+            let holder = reports.into_values().find(is_holder);
+            return (floor, holder);
         }
     }
 
-    /// Returns `None` unless the restart record shows that the disk holds all that it must.
-    fn find_recorded_floor(&self) -> Option<Floor> {
-        let recorded = self.inner.log_store.restart_record.get_bounds(&self.inner.continuity)?;
-        let is_current = self.get_stored_bounds().covers(recorded);
-        #[cfg(test)]
-        let is_current = is_current
-            || self.inner.config.floor_mutation == Some(FloorMutation::IgnoreRecordedBounds);
-        is_current.then(|| {
-            tracing::info!("the restart record shows that this disk is current");
-            Floor { vote: None, log_id: None }
-        })
+    /// Takes over the lease of this replica's previous process, if one of `reports` holds it.
+    fn inherit_floor(&self, reports: &StorageReports) -> Option<Floor> {
+        let (report, lease) = reports.values().find_map(|report| Some((report, report.lease?)))?;
+        tracing::info!(witness = report.address, "a witness has provided the start-up floor");
+        self.inner.leases.inherit_lease(report.replica_id, lease);
+        let Bounds { vote, log_id } =
+            lease.bounds.raise_to(Bounds { vote: report.vote, log_id: report.last_log_id });
+        Some(Floor { vote, log_id })
+    }
+
+    /// Copies the entries that the log of `holder` has after this one's, so that the floor stays
+    /// reachable if `holder` fails before the next election. Call it once the floor's vote is stored.
+    pub(super) async fn copy_missing_entries(&self, holder: &StorageReport) -> std::io::Result<()> {
+        let (log_store, stored) = (&self.inner.log_store, self.get_stored_bounds().log_id);
+        // A log that ends before the snapshot is purged when Raft starts.
+        let is_extensible = stored == log_store.get_last_log_id() && stored < holder.last_log_id;
+        let Some(last_log_id) = stored.filter(|_| is_extensible) else { return Ok(()) };
+        let request = RaftRequest::ReadLog { last_log_id };
+        let reply =
+            self.call_with_stamps(holder.replica_id, &holder.address, request, POLL_TIMEOUT);
+        let mut entries: Vec<Entry> = reply.await.unwrap_or_default();
+        entries.retain(|entry| Some(entry.log_id) <= holder.last_log_id);
+        if entries.is_empty() { Ok(()) } else { log_store.extend_log(entries).await }
     }
 
     async fn request_floor(&self, leader_address: &str) -> Option<Floor> {

@@ -12,7 +12,6 @@ use tokio::time::{sleep, timeout};
 use super::continuity::READING_INTERVAL;
 use super::raft_network::RaftClientFactory;
 use super::replica::Consensus;
-use super::restart_record::Bounds;
 use super::rpc::run_hedged;
 use super::storage::StateMachine;
 use super::types::{Leadership, Metrics, Raft, ReplicaId, ReplicatedState};
@@ -41,17 +40,14 @@ impl<S: ReplicatedState> Consensus<S> {
             never = self.monitor_host_commit() => Ok(never),
             never = self.monitor_distance() => Ok(never),
             never = self.monitor_catch_up() => Ok(never),
-            result = self.monitor_clock() => result,
+            never = self.monitor_clock() => Ok(never),
             result = self.run_raft() => result,
         }
     }
 
-    async fn monitor_clock(&self) -> anyhow::Result<Infallible> {
-        let continuity = &self.inner.continuity;
+    async fn monitor_clock(&self) -> Infallible {
         loop {
-            // A gap must also be noticed while there is no record.
-            continuity.save_clock();
-            self.inner.log_store.restart_record.refresh_clock(continuity)?;
+            self.inner.continuity.check_clock();
             sleep(READING_INTERVAL).await;
         }
     }
@@ -98,7 +94,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 let applied = self.inner.state_machine.get_meta().last_log_id;
                 self.inner.log_store.discard_own_entries(committed.max(applied)).await?;
                 *self.inner.raft.write() = None;
-                self.inner.log_store.restart_record.set_bounds(None, &self.inner.continuity)?;
+                self.inner.leases.clear();
                 self.inner.continuity.begin_run();
             }
         }
@@ -109,10 +105,12 @@ impl<S: ReplicatedState> Consensus<S> {
             biased;
             result = self.publish_leadership(raft) => result,
             result = self.maintain_voter_role(raft) => result,
+            never = self.maintain_lease() => Ok(never),
             never = self.run_maintenance() => Ok(never),
             never = self.run_compaction(raft) => Ok(never),
             never = self.monitor_leaders() => Ok(never),
             never = self.monitor_followers() => Ok(never),
+            never = self.monitor_own_lag() => Ok(never),
             never = self.monitor_majority() => Ok(never),
             never = self.monitor_reported_commit() => Ok(never),
         }
@@ -120,13 +118,15 @@ impl<S: ReplicatedState> Consensus<S> {
 
     async fn prepare_storage(&self) -> anyhow::Result<()> {
         let mut log_store = self.inner.log_store.clone();
-        let floor = self.acquire_floor().await;
+        let (floor, floor_holder) = self.acquire_floor().await;
         if let Some(vote) = floor.vote.filter(|vote| Some(*vote) > log_store.get_vote()) {
             log_store.save_vote(&vote).await?;
         }
         self.inner.floor.lock().log_id = floor.log_id;
-        let bounds = self.get_stored_bounds().raise_to(Bounds { vote: None, log_id: floor.log_id });
-        log_store.restart_record.set_bounds(Some(bounds), &self.inner.continuity)?;
+        if let Some(report) = floor_holder {
+            self.copy_missing_entries(&report).await?;
+        }
+        self.grant_initial_lease().await;
         self.bootstrap_group().await
     }
 
@@ -139,6 +139,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let network = RaftClientFactory {
             transport: self.inner.transport.clone(),
             continuity: self.inner.continuity.clone(),
+            leases: self.inner.leases.clone(),
             is_suspended: self.inner.is_replication_suspended.clone(),
             paths: Default::default(),
         };
@@ -173,17 +174,23 @@ impl<S: ReplicatedState> Consensus<S> {
     async fn log_startup_delay(&self) -> Infallible {
         loop {
             sleep(STARTUP_WARNING_INTERVAL).await;
-            tracing::warn!(
-                "{}; see `trackmesh director trust-disk --help`",
-                self.describe_startup()
-            );
+            if self.get_leadership().leader.is_none() {
+                tracing::warn!(
+                    "{}; see `trackmesh director trust-disk --help`",
+                    self.describe_startup()
+                );
+            }
         }
     }
 
     /// Catches up and becomes a voter, and joins again whenever the leader stops replicating here.
     async fn maintain_voter_role(&self, raft: &Raft<S>) -> anyhow::Result<Infallible> {
         let enable_elections = async {
-            self.wait_until_floor_reached().await;
+            tokio::select! {
+                biased;
+                () = self.wait_until_floor_reached() => self.inner.leases.review.notify_one(),
+                never = self.log_startup_delay() => match never {},
+            }
             raft.runtime_config().elect(true);
         };
         tokio::join!(enable_elections, self.join_group());

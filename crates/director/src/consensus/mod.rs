@@ -19,13 +19,13 @@ mod placement;
 mod raft_network;
 mod reachability;
 mod replica;
-mod restart_record;
 pub(crate) mod rpc;
 #[cfg(test)]
 mod simulation;
 mod status;
 pub(crate) mod storage;
 mod types;
+mod witness;
 
 pub(crate) use divergence::can_run_without;
 pub(crate) use lookahead::Lookahead;

@@ -31,6 +31,7 @@ use super::rpc::{
 };
 use super::storage::get_command_length;
 use super::types::{LogId, ReplicaId, Snapshot, SnapshotData, TypeConfig, Vote};
+use super::witness::Leases;
 
 /// openraft suggests the heartbeat interval, which a slow sync or a distant replica exceeds.
 const RPC_TIMEOUT: Duration = Duration::from_secs(1);
@@ -51,6 +52,7 @@ type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 pub(super) struct RaftClientFactory {
     pub transport: Arc<dyn Transport>,
     pub continuity: Arc<Continuity>,
+    pub leases: Arc<Leases>,
     pub is_suspended: Arc<AtomicBool>,
     pub paths: HashMap<ReplicaId, Arc<Mutex<PathState>>>,
 }
@@ -85,6 +87,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
         RaftClient {
             transport: self.transport.clone(),
             continuity: self.continuity.clone(),
+            leases: self.leases.clone(),
             is_suspended: self.is_suspended.clone(),
             path: self.paths.entry(target).or_default().clone(),
             target,
@@ -97,6 +100,7 @@ impl RaftNetworkFactory<TypeConfig> for RaftClientFactory {
 pub(super) struct RaftClient {
     transport: Arc<dyn Transport>,
     continuity: Arc<Continuity>,
+    leases: Arc<Leases>,
     is_suspended: Arc<AtomicBool>,
     path: Arc<Mutex<PathState>>,
     target: ReplicaId,
@@ -109,14 +113,22 @@ impl RaftClient {
         request: RaftRequest,
         timeout: Duration,
     ) -> Result<T, Unreachable<TypeConfig>> {
+        let is_quorum_request = request.is_quorum_request();
         let request = self.continuity.create_request(self.target, request);
         let reply = self.transport.send_request(&self.address, request);
+        let reply = async {
+            let reply = reply.await;
+            if is_quorum_request && reply.is_ok() {
+                self.leases.wait_until_permitted(self.target).await;
+            }
+            reply
+        };
         self.receive_reply(reply, timeout).await
     }
 
     async fn receive_reply<T: DeserializeOwned>(
         &self,
-        reply: BoxFuture<'static, Reply>,
+        reply: impl Future<Output = Reply>,
         timeout: Duration,
     ) -> Result<T, Unreachable<TypeConfig>> {
         let reply = reply.map(|reply| self.continuity.open_reply(reply));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use openraft::Instant;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until, timeout, timeout_at};
 
 use super::membership::is_majority;
 use super::replica::Consensus;
@@ -23,7 +23,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Intervals without a probe or its reply after which a connection counts as failed.
 const MAX_SILENT_INTERVALS: u32 = 9;
-/// Intervals that a follower may take to apply what the leader has applied.
+/// Intervals that a follower may take to apply what the leader has applied, and the reverse.
 const MAX_LAG_INTERVALS: u32 = 25;
 /// A follower is connected if it has acknowledged a heartbeat that is at most this old.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(1);
@@ -56,12 +56,17 @@ impl<S: ReplicatedState> Consensus<S> {
                 let send_request = |request| transport.send_request(&node.addr, request);
                 let comparison =
                     send_request(continuity.create_request(*id, RaftRequest::CompareClocks));
-                let comparison = comparison.map(|reply| continuity.open_reply(reply)).boxed();
+                let id = *id;
+                let open_reply = move |reply| {
+                    continuity.open_reply(reply).inspect(|_| self.inner.leases.record_contact(id))
+                };
+                let comparison = comparison.map(open_reply).boxed();
                 let others = requests.iter().cloned().map(send_request).map(FutureExt::boxed);
                 calls.extend(others.chain([comparison]).map(|call| timeout(PROBE_TIMEOUT, call)));
             }
-            sleep(PROBE_INTERVAL).await;
-            while let Some(Some(_)) = calls.next().now_or_never() {}
+            let next_round_at = tokio::time::Instant::now() + PROBE_INTERVAL;
+            while let Ok(Some(_)) = timeout_at(next_round_at, calls.next()).await {}
+            sleep_until(next_round_at).await;
         }
     }
 
@@ -86,7 +91,9 @@ impl<S: ReplicatedState> Consensus<S> {
     }
 
     /// Replies with the last applied log ID.
-    pub(super) fn handle_probe(&self, sender: ReplicaId) -> Reply {
+    pub(super) fn handle_probe(&self, sender: ReplicaId, applied: Option<LogId>) -> Reply {
+        let mut follower_applied = self.inner.follower_applied.lock();
+        *follower_applied = applied.max(*follower_applied);
         self.inner.silent_intervals.lock().remove(&sender);
         encode_reply(&self.inner.state_machine.get_meta().last_log_id)
     }
@@ -108,8 +115,9 @@ impl<S: ReplicatedState> Consensus<S> {
 
     async fn monitor_leader(&self, leader: ReplicaId) {
         let send_probe = async || {
-            let (address, request) =
-                (self.find_address(leader)?, Request::Probe { sender: self.replica_id() });
+            let applied = self.inner.state_machine.get_meta().last_log_id;
+            let request = Request::Probe { sender: self.replica_id(), applied };
+            let address = self.find_address(leader)?;
             call_replica(&*self.inner.transport, &address, request, PROBE_TIMEOUT).await.ok()
         };
         let mut timer = interval(PROBE_INTERVAL);
@@ -173,6 +181,25 @@ impl<S: ReplicatedState> Consensus<S> {
                 tracing::warn!("the other replicas cannot connect to this leader");
                 self.transfer_leadership().await;
                 self.inner.silent_intervals.lock().clear();
+            }
+        }
+    }
+
+    /// Hands leadership over if this replica applies entries far later than a follower. Every write
+    /// and read waits for the leader's state.
+    pub(super) async fn monitor_own_lag(&self) -> Infallible {
+        let (mut target, mut lag_intervals) = (None, 0);
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            lag_intervals += 1;
+            if self.read_metrics(|metrics| metrics.replication.is_some()) != Some(true)
+                || self.inner.state_machine.get_meta().last_log_id >= target
+            {
+                (target, lag_intervals) = (self.inner.follower_applied.lock().take(), 0);
+            } else if lag_intervals > MAX_LAG_INTERVALS {
+                tracing::warn!("this leader applies entries too slowly");
+                self.transfer_leadership().await;
+                lag_intervals = 0;
             }
         }
     }

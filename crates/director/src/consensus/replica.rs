@@ -7,20 +7,21 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{SetOnce, broadcast, mpsc, watch};
+use tokio::sync::{Semaphore, SetOnce, broadcast, mpsc, watch};
 use tokio::time::Instant;
 
 use super::continuity::{ClockState, Continuity};
+use super::dispatch::MAX_BACKLOG_BYTES;
 use super::floor::FloorState;
 use super::membership::list_voter_addresses;
 use super::placement::Placement;
 use super::rpc::Transport;
 use super::storage::{Disk, LogStore, StateMachine};
 use super::types::{
-    Applied, ConsensusError, Leadership, Membership, Metrics, Raft, ReplicaId, ReplicaMessage,
-    ReplicatedState, StoredMembership,
+    Applied, ConsensusError, Leadership, LogId, Membership, Metrics, Raft, ReplicaId,
+    ReplicaMessage, ReplicatedState, StoredMembership,
 };
-use crate::platform::VolatileStore;
+use super::witness::Leases;
 
 /// Holds one message from each host when all hosts reconnect at once.
 const MESSAGE_QUEUE_CAPACITY: usize = 65_536;
@@ -78,6 +79,7 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub round_trip: Mutex<Duration>,
     pub placement: Mutex<Placement>,
     pub floor: Mutex<FloorState>,
+    pub leases: Arc<Leases>,
     /// The latest membership, committed or not, that another replica has reported to this process.
     pub reported_membership: Mutex<StoredMembership>,
     /// The latest committed membership that a replica has reported, if it displaces this one's.
@@ -90,6 +92,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub unusable_leader: Mutex<Option<ReplicaId>>,
     /// On the leader, the probe intervals since each connected follower's last probe.
     pub silent_intervals: Mutex<BTreeMap<ReplicaId, u32>>,
+    /// On the leader, the last entry that a follower has reported as applied.
+    pub follower_applied: Mutex<Option<LogId>>,
     /// When a part of a large request last arrived, until that request is complete.
     pub transfer_progress_time: Mutex<Option<Instant>>,
     /// Set while a leader without a majority sends no appends and snapshots.
@@ -102,6 +106,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub handover_lock: tokio::sync::RwLock<()>,
     /// Held by the leader while it commits a large command, so that others wait for at most one.
     pub large_command_lock: tokio::sync::Mutex<()>,
+    /// One for each byte that the leader may still append before it applies an entry.
+    pub backlog_permits: Arc<Semaphore>,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -119,6 +125,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let clock = config.resumed_clock.clone().unwrap_or(clock);
         let replica = Replica {
             continuity: Arc::new(Continuity::new(log_store.replica_id, clock)),
+            leases: Arc::new(Leases::new(&config)),
             config,
             log_store,
             state_machine,
@@ -134,6 +141,7 @@ impl<S: ReplicatedState> Consensus<S> {
             divergence: SetOnce::new(),
             unusable_leader: Mutex::default(),
             silent_intervals: Mutex::default(),
+            follower_applied: Mutex::default(),
             transfer_progress_time: Mutex::default(),
             is_replication_suspended: Arc::default(),
             leadership: watch::Sender::default(),
@@ -141,13 +149,9 @@ impl<S: ReplicatedState> Consensus<S> {
             membership_lock: tokio::sync::Mutex::default(),
             handover_lock: tokio::sync::RwLock::default(),
             large_command_lock: tokio::sync::Mutex::default(),
+            backlog_permits: Arc::new(Semaphore::new(MAX_BACKLOG_BYTES)),
         };
         Ok((Self { inner: Arc::new(replica) }, messages))
-    }
-
-    /// Lets the replica keep its restart record in `store`. Call it before [`Self::run`].
-    pub(crate) fn attach_volatile_store(&self, store: Box<dyn VolatileStore>) {
-        self.inner.log_store.restart_record.attach_store(store, &self.inner.continuity);
     }
 
     pub fn replica_id(&self) -> ReplicaId {

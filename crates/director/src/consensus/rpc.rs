@@ -1,5 +1,6 @@
 //! Requests between replicas, and the interface of the transport that carries them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,13 +10,17 @@ use futures_util::stream::FuturesUnordered;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, VoteRequest};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
 use trackmesh_protocol::codec::{decode, encode_stored};
 
 use super::byte_stream::ByteStream;
 use super::continuity::ClockStamp;
 use super::types::{
-    ConsensusError, EncodedCommand, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig, Vote,
+    ConsensusError, EncodedCommand, LogId, ReplicaId, SnapshotMeta, StoredMembership, TypeConfig,
+    Vote,
 };
+use super::witness::LeaseRequest;
 
 /// The slowest link between replicas on which a transfer does not time out.
 const MIN_BYTES_PER_SECOND: usize = 64_000;
@@ -44,6 +49,10 @@ pub(crate) enum Request {
         body: Bytes,
     },
     InspectStorage,
+    /// As `InspectStorage`, from a replica without a floor, which also inherits its lease.
+    PrepareStart {
+        sender: ReplicaId,
+    },
     GetStatus,
     TrustDisk,
     /// From each replica to its members, one of which may be rolled back to before they joined.
@@ -54,6 +63,7 @@ pub(crate) enum Request {
     /// From a follower to its leader.
     Probe {
         sender: ReplicaId,
+        applied: Option<LogId>,
     },
     /// Has no effect on the receiver.
     OpenConnection(TrafficClass),
@@ -81,6 +91,31 @@ pub(crate) enum RaftRequest {
     TransferLeader(TransferLeaderRequest<TypeConfig>),
     /// Only exchanges stamps, also between followers and before Raft runs.
     CompareClocks,
+    /// From the grantor of a lease to its witness.
+    Lease(LeaseRequest),
+    /// From a starting replica, for the entries that follow its last one.
+    ReadLog {
+        last_log_id: LogId,
+    },
+}
+
+impl RaftRequest {
+    /// Returns whether the reply can elect a leader or commit an entry.
+    pub fn is_quorum_request(&self) -> bool {
+        match self {
+            Self::AppendEntries(request) | Self::Heartbeat(request) => {
+                let last_entry = request.entries.last();
+                last_entry.map(|entry| entry.log_id).or(request.prev_log_id) > request.leader_commit
+            }
+            Self::Vote(_) => true,
+            Self::PreVote(_)
+            | Self::InstallSnapshot { .. }
+            | Self::TransferLeader(_)
+            | Self::CompareClocks
+            | Self::Lease(_)
+            | Self::ReadLog { .. } => false,
+        }
+    }
 }
 
 /// Requests that only the leader executes.
@@ -115,6 +150,7 @@ impl Request {
                 TrafficClass::Bulk
             }
             Self::Raft { request: RaftRequest::AppendEntries(_), .. } => TrafficClass::Replication,
+            Self::Raft { request: RaftRequest::ReadLog { .. }, .. } => TrafficClass::Client,
             Self::OpenConnection(class) => *class,
             Self::Raft { .. }
             | Self::GetStatus
@@ -141,6 +177,24 @@ pub(crate) trait Transport: Send + Sync {
 
     /// Sends `request` without a reply. Notifications to one address arrive in order or are lost.
     fn send_notification(&self, address: &str, request: Request);
+
+    /// Yields the addresses at which nothing listens, each with the time of its first refusal.
+    fn watch_refusals(&self) -> watch::Receiver<RefusalTimes>;
+}
+
+pub(crate) type RefusalTimes = BTreeMap<String, Instant>;
+
+/// Records the result of an attempt to connect to `address`.
+pub(crate) fn record_connection_attempt(
+    refusals: &watch::Sender<RefusalTimes>,
+    address: &str,
+    is_refused: bool,
+) {
+    refusals.send_if_modified(|times| match is_refused {
+        true if times.contains_key(address) => false,
+        true => times.insert(address.to_owned(), Instant::now()).is_none(),
+        false => times.remove(address).is_some(),
+    });
 }
 
 /// Sends `request` to `address` and decodes the reply.

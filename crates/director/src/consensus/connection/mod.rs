@@ -29,7 +29,7 @@ use super::rpc::{Reply, Request, compute_transfer_time};
 
 const REPLICA_PATH: &str = "/v1/replica";
 /// The value of the `Upgrade` header, which carries the version of the wire format.
-const UPGRADE_PROTOCOL: &str = "trackmesh-replica/4";
+const UPGRADE_PROTOCOL: &str = "trackmesh-replica/5";
 /// `GroupFile::restored_at_us` of a group that has formed. The pinned TLS key authenticates it, also
 /// to the replicas of an earlier group, which have another group key.
 const RESTORE_TIME_HEADER: &str = "trackmesh-restored-at-us";

@@ -1,6 +1,7 @@
 //! Opens connections to other replicas on demand and matches replies to requests.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use hyper::StatusCode;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 use trackmesh_protocol::control::RELEASE;
 use trackmesh_support::UpgradeClient;
@@ -26,7 +27,9 @@ use super::{
 };
 use crate::consensus::ConsensusError;
 use crate::consensus::byte_stream::ByteStream;
-use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport};
+use crate::consensus::rpc::{
+    RefusalTimes, Reply, Request, TrafficClass, Transport, record_connection_attempt,
+};
 
 /// A connection is replaced when a caller has timed out and no reply has arrived for this long.
 /// Otherwise TCP's retransmission backoff would prolong a partition after it has ended.
@@ -50,6 +53,7 @@ struct Connector {
     key: GroupKey,
     /// The latest [`RESTORE_TIME_HEADER`] from each address.
     restore_times: Arc<Mutex<HashMap<String, Option<i64>>>>,
+    refusals: watch::Sender<RefusalTimes>,
 }
 
 /// One connection per address and [`TrafficClass`].
@@ -65,7 +69,13 @@ impl ConnectionPool {
         let resolver = Arc::new(CachingResolver::default());
         let http_client = UpgradeClient::new(pin);
         Self {
-            connector: Connector { http_client, resolver, key, restore_times: Arc::default() },
+            connector: Connector {
+                http_client,
+                resolver,
+                key,
+                restore_times: Arc::default(),
+                refusals: watch::Sender::default(),
+            },
             runtime: Handle::current(),
             queues: Mutex::default(),
         }
@@ -126,11 +136,33 @@ impl Transport for ConnectionPool {
         self.queue_request(address, QueuedRequest { request, state: None, reply_sender: None })
             .ok();
     }
+
+    fn watch_refusals(&self) -> watch::Receiver<RefusalTimes> {
+        self.connector.refusals.subscribe()
+    }
 }
 
 impl Connector {
-    /// The only place where a connection to a replica is opened.
+    /// Finds out at once whether a connection ended because its replica's process did.
+    async fn check_for_exit(self, address: String) {
+        // A process that exits may close its listener last, which resets the first attempt.
+        for _ in 0..2 {
+            let result = self.open_connection(&address).await;
+            if find_error_kind(&result) != Some(ErrorKind::ConnectionReset) {
+                return;
+            }
+        }
+    }
+
     async fn open_connection(&self, address: &str) -> anyhow::Result<Upgraded> {
+        let result = self.connect_and_authenticate(address).await;
+        let is_refused = find_error_kind(&result) == Some(ErrorKind::ConnectionRefused);
+        record_connection_attempt(&self.refusals, address, is_refused);
+        result
+    }
+
+    /// The only place where a connection to a replica is opened.
+    async fn connect_and_authenticate(&self, address: &str) -> anyhow::Result<Upgraded> {
         let addresses = self.resolver.resolve_address(address).await.map_err(anyhow::Error::msg)?;
         let request =
             self.http_client.request_upgrade(&addresses, address, REPLICA_PATH, UPGRADE_PROTOCOL);
@@ -161,8 +193,12 @@ impl Connector {
             match self.open_connection(&address).await {
                 Ok(stream) => {
                     last_failure = None;
+                    let traffic_class = first.request.get_traffic_class();
                     if let Err(error) = exchange_frames(stream, first, &mut queue).await {
                         tracing::debug!(replica = address, %error, "the connection ended");
+                        if traffic_class == TrafficClass::Consensus {
+                            tokio::spawn(self.clone().check_for_exit(address.clone()));
+                        }
                     }
                 }
                 Err(error) => {
@@ -184,6 +220,10 @@ impl Connector {
             }
         }
     }
+}
+
+fn find_error_kind<T>(result: &anyhow::Result<T>) -> Option<ErrorKind> {
+    Some(result.as_ref().err()?.root_cause().downcast_ref::<std::io::Error>()?.kind())
 }
 
 /// Each step takes up to three round trips.

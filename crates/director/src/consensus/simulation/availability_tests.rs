@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use openraft::storage::RaftStateMachine;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::cluster::Cluster;
 use super::disk::DiskFault;
 use super::schedule::run_distance_schedule;
-use super::tests::{check_scenario, read_seed_range, write_through};
+use super::tests::{check_sampled_scenario, check_scenario, read_seed_range, write_through};
 use crate::consensus::rpc::{LeaderRequest, RaftRequest, Request, TrafficClass};
 use crate::consensus::types::EncodedCommand;
 
@@ -173,7 +174,7 @@ fn lost_requests_delay_the_recovery_from_a_power_loss_by_less_than_their_timeout
         cluster.network.state.lock().request_filter =
             Some(Box::new(move |source, destination, request| {
                 let step = match request {
-                    Request::InspectStorage => "poll",
+                    Request::InspectStorage | Request::PrepareStart { .. } => "poll",
                     Request::Leader(LeaderRequest::Join { .. }) => "join",
                     Request::Leader(LeaderRequest::GetReadIndex) => "read",
                     _ => return true,
@@ -414,5 +415,41 @@ fn a_long_replay_time_causes_no_snapshot_during_a_transfer() {
         drop(open_snapshot);
         sleep(Duration::from_secs(3)).await;
         assert_eq!(state_machine.get_snapshot_times().replay_time, Duration::ZERO);
+    });
+}
+
+#[test]
+fn the_backlog_of_a_leader_is_bounded_while_its_entries_do_not_arrive() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, follower, _] = list_from_leader(cluster);
+        let replica = cluster.find_replica(leader).unwrap();
+        cluster.network.state.lock().request_filter = Some(Box::new(|_, _, request| {
+            request.get_traffic_class() != TrafficClass::Replication
+        }));
+        for _ in 0..3 {
+            let results = join_all((0..3000).map(|_| write_through(cluster, leader))).await;
+            assert!(results.iter().all(Result::is_err));
+        }
+        let status = replica.get_status();
+        let entry_count = status.last_log_index.unwrap() - status.applied_index.unwrap();
+        assert_eq!(entry_count, 4096);
+        cluster.network.state.lock().request_filter = None;
+        assert_write_succeeds(cluster, follower, 5).await;
+    });
+}
+
+#[test]
+fn a_leader_that_cannot_apply_an_entry_is_replaced() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, follower, _] = list_from_leader(cluster);
+        let replica = cluster.find_replica(leader).unwrap();
+        // A large entry is applied by a job of the disk, which stalls once the entry is in the log.
+        cluster.network.state.lock().append_delay = Some(Duration::from_millis(200));
+        let command = EncodedCommand(vec![0; 300_000].into());
+        let commit = replica.commit_command(replica.get_leadership().term, command);
+        timeout(Duration::from_millis(100), commit).await.unwrap_err();
+        cluster.machines[leader].disk.inject_fault(DiskFault::Stall);
+        cluster.network.state.lock().append_delay = None;
+        assert_write_succeeds(cluster, follower, 8).await;
     });
 }

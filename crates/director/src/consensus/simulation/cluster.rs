@@ -12,7 +12,6 @@ use tracing::Instrument;
 use super::SharedRng;
 use super::disk::{DiskImage, SimulatedDisk, corrupt_image};
 use super::history::{SharedHistory, Violation, monitor_replica, run_client};
-use super::memory::SimulatedMemory;
 use super::network::{Network, Process, SimulatedTransport};
 use super::schedule::repeat_until_accepted;
 use super::value_list::ValueList;
@@ -31,7 +30,6 @@ pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct Machine {
     pub address: String,
     pub disk: SimulatedDisk,
-    pub memory: SimulatedMemory,
     /// The disk was emptied or rolled back, and the replica has not been ready since.
     has_lost_data: bool,
     /// The addresses in an outdated group file; `None` if the file lists the current machines.
@@ -86,6 +84,7 @@ impl Cluster {
             network: self.network.clone(),
             source: "operator".to_owned(),
             exit: CancellationToken::new(),
+            refusals: Default::default(),
         }
     }
 
@@ -139,11 +138,10 @@ impl Cluster {
             return;
         }
         let current_addresses = self.list_addresses();
-        let Machine { address, disk, memory, seed_addresses, resumed_clock, .. } =
+        let Machine { address, disk, seed_addresses, resumed_clock, .. } =
             &mut self.machines[index];
         let seed_addresses = seed_addresses.clone().unwrap_or(current_addresses);
         *disk = SimulatedDisk::from_image(disk.capture_image(&self.rng));
-        *memory = memory.copy();
         let config = ReplicaConfig {
             new_replica_id: ReplicaId(self.rng.sample_index(1 << 30) as u64),
             snapshot_interval_entries: SNAPSHOT_INTERVAL_ENTRIES,
@@ -156,6 +154,7 @@ impl Cluster {
             network: self.network.clone(),
             source: address.clone(),
             exit: exit.clone(),
+            refusals: Default::default(),
         };
         let consensus =
             match Consensus::open(config, disk.open_databases(&self.rng), Arc::new(transport)) {
@@ -167,7 +166,6 @@ impl Cluster {
                         .record_violation(Violation::UnexpectedExit, error.to_string());
                 }
             };
-        consensus.attach_volatile_store(Box::new(memory.clone()));
         tracing::warn!(address, replica_id = %consensus.replica_id(), "starting the replica");
         let process = Process { consensus, exit };
         self.network.state.lock().processes.insert(address.clone(), process.clone());
@@ -196,12 +194,6 @@ impl Cluster {
 
     /// Cuts the power of the machine.
     pub fn crash_replica(&mut self, index: usize) {
-        self.kill_process(index);
-        self.machines[index].memory = SimulatedMemory::default();
-    }
-
-    /// The machine keeps its memory. It may still lose unsynced writes, which is the harder case.
-    pub fn kill_process(&mut self, index: usize) {
         if let Some(process) = self.network.find_running_process(&self.machines[index].address) {
             self.machines[index].has_lost_data &= !process.consensus.get_leadership().is_ready;
             process.exit.cancel();
@@ -211,11 +203,6 @@ impl Cluster {
     /// Crashes the replica and replaces its disk, unless a majority would then have lost data,
     /// which no protocol survives. Returns whether it did so.
     pub fn replace_disk(&mut self, index: usize, image: DiskImage) -> bool {
-        self.replace_disk_of_process(index, image).then(|| self.crash_replica(index)).is_some()
-    }
-
-    /// As [`Self::replace_disk`], but the machine keeps its memory.
-    pub fn replace_disk_of_process(&mut self, index: usize, image: DiskImage) -> bool {
         let has_lost_data = |other: &usize| {
             let is_ready =
                 self.find_replica(*other).is_some_and(|replica| replica.get_leadership().is_ready);
@@ -224,7 +211,7 @@ impl Cluster {
         if 2 * (0..self.machines.len()).filter(has_lost_data).count() > self.machines.len() {
             return false;
         }
-        self.kill_process(index);
+        self.crash_replica(index);
         self.machines[index].disk = SimulatedDisk::from_image(image);
         self.machines[index].has_lost_data = true;
         true

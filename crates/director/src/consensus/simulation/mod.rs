@@ -5,7 +5,6 @@ mod cluster;
 pub(super) mod disk;
 mod history;
 mod membership_tests;
-mod memory;
 mod network;
 mod placement_tests;
 mod restart_tests;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, OptionFuture};
 use openraft::type_config::TypeConfigExt;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trackmesh_protocol::codec::{decode, encode_stored};
@@ -14,7 +15,10 @@ use trackmesh_protocol::codec::{decode, encode_stored};
 use super::SharedRng;
 use super::value_list::ValueList;
 use crate::consensus::byte_stream::ByteStream;
-use crate::consensus::rpc::{Reply, Request, TrafficClass, Transport, compute_transfer_time};
+use crate::consensus::rpc::{
+    RefusalTimes, Reply, Request, TrafficClass, Transport, compute_transfer_time,
+    record_connection_attempt,
+};
 use crate::consensus::types::TypeConfig;
 use crate::consensus::{Consensus, ConsensusError};
 
@@ -36,6 +40,8 @@ pub struct NetworkState {
     pub blocked_links: BTreeSet<(String, String)>,
     /// Blocked links deliver their messages when they reopen, as TCP does.
     pub buffers_blocked_messages: bool,
+    /// Blocked links refuse connections, as if no process ran at the destination.
+    pub refuses_blocked_links: bool,
     /// Replies are exempt, as with a firewall that admits connections in one direction.
     pub request_filter: Option<RequestFilter>,
     /// The rate of each connection, which carries its requests in order.
@@ -145,12 +151,22 @@ pub struct SimulatedTransport {
     pub network: Network,
     pub source: String,
     pub exit: CancellationToken,
+    pub refusals: watch::Sender<RefusalTimes>,
 }
 
 impl SimulatedTransport {
     async fn exchange_messages(self, destination: String, request: Request) -> Option<Reply> {
+        {
+            let state = self.network.state.lock();
+            let link = (self.source.clone(), destination.clone());
+            if state.refuses_blocked_links && state.blocked_links.contains(&link) {
+                record_connection_attempt(&self.refusals, &destination, true);
+            }
+        }
         self.network.transmit_request(&self.source, &destination, &request).await?;
-        let reply = match self.network.find_running_process(&destination) {
+        let process = self.network.find_running_process(&destination);
+        let is_refused = process.is_none();
+        let reply = match process {
             Some(Process { consensus, exit }) => {
                 let request = decode(&encode_stored(&request)).unwrap();
                 let reply = exit.run_until_cancelled(consensus.handle_request(request)).await;
@@ -159,6 +175,7 @@ impl SimulatedTransport {
             None => Err(ConsensusError::from_rejection("connection refused")),
         };
         self.network.transmit_message(&destination, &self.source).await?;
+        record_connection_attempt(&self.refusals, &destination, is_refused);
         Some(reply)
     }
 }
@@ -195,5 +212,9 @@ impl Transport for SimulatedTransport {
     /// Unordered, unlike the real transport: the notifications of consensus need no order.
     fn send_notification(&self, address: &str, request: Request) {
         drop(self.send_request(address, request));
+    }
+
+    fn watch_refusals(&self) -> watch::Receiver<RefusalTimes> {
+        self.refusals.subscribe()
     }
 }

@@ -1,4 +1,4 @@
-//! A process restarts on a machine that keeps running, while another replica is down.
+//! A replica restarts while another is down.
 
 use std::time::Duration;
 
@@ -8,8 +8,10 @@ use super::availability_tests::{assert_write_succeeds, list_from_leader};
 use super::cluster::Cluster;
 use super::history::Violation;
 use super::schedule::run_restart_schedule;
-use super::tests::{check_sampled_scenario, sample_seeds};
+use super::tests::{check_sampled_scenario, sample_seeds, write_through};
+use crate::consensus::ReplicaRole;
 use crate::consensus::floor::FloorMutation;
+use crate::consensus::rpc::{RaftRequest, Request};
 
 #[test]
 fn random_faults_with_process_restarts_lose_no_write() {
@@ -27,29 +29,43 @@ fn random_faults_with_process_restarts_lose_no_write() {
 }
 
 #[test]
-fn random_faults_lose_a_write_if_any_disk_passes_for_the_recorded_one() {
+fn random_faults_lose_a_write_if_a_grantor_ignores_its_lease() {
     let loses_write = |seed| {
-        let outcome = run_restart_schedule(3, seed, Some(FloorMutation::IgnoreRecordedBounds));
+        let outcome = run_restart_schedule(3, seed, Some(FloorMutation::IgnoreLease));
         outcome.history.violations.contains_key(&Violation::LostWrite)
     };
     assert!((0..500).any(loses_write));
 }
 
 #[test]
-fn a_process_restarts_beside_a_dead_replica_without_an_operator() {
+fn a_replica_restarts_beside_a_dead_one_without_an_operator() {
     for (dead_position, restarted_position) in [(0, 1), (1, 0), (1, 2)] {
         check_sampled_scenario(3, async |cluster| {
             let indexes = list_from_leader::<3>(cluster);
             let restarted = indexes[restarted_position];
             cluster.crash_replica(indexes[dead_position]);
-            for downtime_s in [0, 9] {
-                cluster.kill_process(restarted);
+            for downtime_s in [0, 10] {
+                sleep(Duration::from_millis(500)).await;
+                cluster.crash_replica(restarted);
                 sleep(Duration::from_secs(downtime_s)).await;
                 cluster.start_replica(restarted);
                 assert_write_succeeds(cluster, restarted, 5).await;
             }
         });
     }
+}
+
+#[test]
+fn a_rolled_back_replica_restarts_beside_a_silent_one_and_loses_no_write() {
+    check_sampled_scenario(3, async |cluster| {
+        let [silent, restarted, _] = list_from_leader(cluster);
+        let image = cluster.machines[restarted].disk.capture_image(&cluster.rng);
+        cluster.isolate_replicas(&[silent]);
+        sleep(Duration::from_secs(31)).await;
+        assert!(cluster.replace_disk(restarted, image));
+        cluster.start_replica(restarted);
+        assert_write_succeeds(cluster, restarted, 5).await;
+    });
 }
 
 async fn assert_waits_for(cluster: &mut Cluster, restarted: usize, dead: usize) {
@@ -61,44 +77,128 @@ async fn assert_waits_for(cluster: &mut Cluster, restarted: usize, dead: usize) 
 }
 
 #[test]
-fn a_record_that_is_over_ten_seconds_old_is_no_evidence() {
+fn a_replica_waits_once_its_lease_has_expired() {
     check_sampled_scenario(3, async |cluster| {
         let [_, restarted, dead] = list_from_leader(cluster);
         cluster.crash_replica(dead);
-        cluster.kill_process(restarted);
-        sleep(Duration::from_secs(11)).await;
+        sleep(Duration::from_secs(1)).await;
+        cluster.crash_replica(restarted);
+        sleep(Duration::from_secs(13)).await;
         assert_waits_for(cluster, restarted, dead).await;
     });
 }
 
-/// The two replicas save changes without the third. Then one dies, and the other returns to an
-/// image of its disk, and perhaps of its memory, from which its process starts again.
+/// Two replicas save changes without the third. Then one dies, and the other returns to an image.
 #[test]
-fn a_process_that_restarts_from_an_image_waits() {
-    for (restores_memory, advances_clock) in [(false, true), (true, false), (true, true)] {
+fn a_replica_that_restarts_from_an_image_waits() {
+    check_sampled_scenario(3, async |cluster| {
+        let [dead, restarted, outdated] = list_from_leader(cluster);
+        let image = cluster.machines[restarted].disk.capture_image(&cluster.rng);
+        cluster.isolate_replicas(&[outdated]);
+        assert_write_succeeds(cluster, dead, 3).await;
+        cluster.crash_replica(dead);
+        assert!(cluster.replace_disk(restarted, image));
+        for _ in 0..2 {
+            assert_waits_for(cluster, restarted, dead).await;
+            cluster.crash_replica(restarted);
+        }
+        cluster.recover_group().await.unwrap();
+        assert_write_succeeds(cluster, restarted, 3).await;
+    });
+}
+
+/// The second process never reaches the witness, so it does not know of the first one's lease.
+#[test]
+fn a_floor_from_a_leader_ends_the_lease_of_an_earlier_process() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, restarted, witness] = list_from_leader(cluster);
+        let cut_link = |cluster: &Cluster, other: usize| {
+            cluster.block_links(|source, destination| {
+                [[restarted, other], [other, restarted]].contains(&[source, destination])
+            });
+        };
+        cluster.network.state.lock().refuses_blocked_links = true;
+        cut_link(cluster, leader);
+        sleep(Duration::from_secs(1)).await;
+        let image = cluster.machines[restarted].disk.capture_image(&cluster.rng);
+        cluster.crash_replica(restarted);
+        cut_link(cluster, witness);
+        cluster.start_replica(restarted);
+        assert_write_succeeds(cluster, restarted, 3).await;
+        cluster.isolate_replicas(&[witness]);
+        assert_write_succeeds(cluster, restarted, 3).await;
+        cluster.crash_replica(leader);
+        assert!(cluster.replace_disk(restarted, image));
+        assert_waits_for(cluster, restarted, leader).await;
+    });
+}
+
+#[test]
+fn a_lease_delays_no_commit_when_the_witness_fails_after_the_third_replica_returned() {
+    for (dead_position, witness_position) in [(0, 1), (1, 0), (1, 2)] {
         check_sampled_scenario(3, async |cluster| {
-            let [dead, restarted, outdated] = list_from_leader(cluster);
-            let machine = &cluster.machines[restarted];
-            let (image, mut memory) =
-                (machine.disk.capture_image(&cluster.rng), machine.memory.copy());
-            cluster.isolate_replicas(&[outdated]);
-            sleep(Duration::from_secs(if advances_clock { 11 } else { 2 })).await;
-            assert_write_succeeds(cluster, dead, 3).await;
-            cluster.crash_replica(dead);
-            assert!(cluster.replace_disk_of_process(restarted, image));
-            if !advances_clock {
-                memory.discard_gap();
-            }
-            if restores_memory {
-                cluster.machines[restarted].memory = memory;
-            }
-            // The second start finds what the first has made of the record.
-            for _ in 0..2 {
-                assert_waits_for(cluster, restarted, dead).await;
-                cluster.kill_process(restarted);
-            }
+            let indexes = list_from_leader::<3>(cluster);
+            let returned = indexes[dead_position];
+            cluster.crash_replica(returned);
+            sleep(Duration::from_secs(2)).await;
             cluster.recover_group().await.unwrap();
-            assert_write_succeeds(cluster, restarted, 3).await;
+            cluster.crash_replica(indexes[witness_position]);
+            assert_write_succeeds(cluster, returned, 2).await;
         });
     }
+}
+
+#[test]
+fn a_partition_that_moves_to_the_witness_delays_commits_until_the_lease_expires() {
+    for (refuses_connections, timeout_seconds) in [(false, 3), (true, 15)] {
+        check_sampled_scenario(3, async |cluster| {
+            let [first, second, connected] = list_from_leader(cluster);
+            cluster.network.state.lock().refuses_blocked_links = refuses_connections;
+            cluster.isolate_replicas(&[first]);
+            sleep(Duration::from_secs(20)).await;
+            cluster.isolate_replicas(&[second]);
+            assert_write_succeeds(cluster, connected, timeout_seconds).await;
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_restarts_while_it_catches_up_does_not_wait_for_the_dead_leader() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, current, lagging] = list_from_leader(cluster);
+        let addresses = cluster.list_addresses();
+        cluster.network.state.lock().request_filter =
+            Some(Box::new(move |source, destination, request| {
+                [source, destination] != [&addresses[leader], &addresses[lagging]]
+                    || !matches!(request, Request::Raft { request, .. } if matches!(
+                        request, RaftRequest::AppendEntries(_) | RaftRequest::InstallSnapshot { .. }
+                    ))
+            }));
+        cluster.crash_replica(lagging);
+        cluster.start_replica(lagging);
+        sleep(Duration::from_secs(2)).await;
+        let role = cluster.find_replica(lagging).unwrap().get_status().role;
+        assert_eq!(role, ReplicaRole::CatchingUp);
+        cluster.crash_replica(leader);
+        cluster.crash_replica(lagging);
+        cluster.start_replica(lagging);
+        assert_write_succeeds(cluster, current, 5).await;
+    });
+}
+
+#[test]
+fn two_replicas_serve_after_a_short_return_of_the_only_one_with_the_last_entry() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, first, second] = list_from_leader(cluster);
+        cluster.stop_clients.cancel();
+        sleep(Duration::from_secs(1)).await;
+        cluster.crash_replica(first);
+        cluster.crash_replica(second);
+        assert!(write_through(cluster, leader).await.is_err());
+        cluster.crash_replica(leader);
+        [leader, first, second].into_iter().for_each(|index| cluster.start_replica(index));
+        sleep(Duration::from_millis(150)).await;
+        cluster.crash_replica(leader);
+        assert_write_succeeds(cluster, first, 5).await;
+    });
 }

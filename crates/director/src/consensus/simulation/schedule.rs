@@ -43,13 +43,15 @@ enum Step {
     RollBackBeforeGrowth,
     /// Switches between a round trip of 400 ms and a short one, for long enough to change the timeouts.
     ToggleDistance,
-    /// The machine keeps its memory, as in the next three steps.
-    KillProcess,
     RestartProcesses,
-    RollBackProcess,
     /// A bare majority saves changes. Its other replicas then die, and this one restarts beside the
     /// outdated ones, perhaps with its disk from before those changes.
     RestartBesideOutdated,
+    /// As `RestartBesideOutdated`, after the outdated replicas have been this one's only peers. In
+    /// between, this replica may also run as another process.
+    RestartAfterMovedPartition,
+    /// Switches whether blocked links are silent or refuse connections.
+    ToggleRefusals,
     /// Puts each replica in one of three regions, so that leadership moves.
     AssignRegions,
 }
@@ -88,14 +90,19 @@ const GROWTH_STEPS: &[Step] = &[
     Step::RollBackBeforeGrowth,
 ];
 
-/// Added to [`STEPS`] to test the restart record.
+/// Added to [`STEPS`] to test the witness leases.
 const RESTART_STEPS: &[Step] = &[
-    Step::KillProcess,
+    Step::Crash,
     Step::RestartProcesses,
     Step::RestartProcesses,
     Step::RestartProcesses,
-    Step::RollBackProcess,
-    Step::RollBackProcess,
+    Step::RollBackDisk,
+    Step::RollBackDisk,
+    Step::RestartAfterMovedPartition,
+    Step::RestartAfterMovedPartition,
+    Step::RestartAfterMovedPartition,
+    Step::ToggleRefusals,
+    Step::RecoverGroup,
     Step::RestartBesideOutdated,
     Step::RestartBesideOutdated,
     Step::RestartBesideOutdated,
@@ -126,7 +133,7 @@ pub fn run_schedule(
     run_steps(STEPS, replica_count, seed, floor_mutation)
 }
 
-/// As [`run_schedule`], with processes that restart on running machines.
+/// As [`run_schedule`], with more restarts beside replicas that are down.
 pub fn run_restart_schedule(
     replica_count: usize,
     seed: u64,
@@ -258,34 +265,41 @@ impl Schedule {
                     latency.xor(Some(Duration::from_millis(195)));
                 rng.sleep_up_to(10_000).await;
             }
-            Step::KillProcess => cluster.kill_process(index),
             Step::RestartProcesses => {
                 for index in
                     (0..replica_count).filter(|other| *other == index || rng.sample_event(0.3))
                 {
-                    cluster.kill_process(index);
+                    cluster.crash_replica(index);
                     cluster.start_replica(index);
                 }
             }
-            Step::RollBackProcess => {
-                let images = &self.saved_images[index];
-                cluster
-                    .replace_disk_of_process(index, images[rng.sample_index(images.len())].clone());
-                cluster.start_replica(index);
-            }
-            Step::RestartBesideOutdated => {
+            Step::RestartBesideOutdated | Step::RestartAfterMovedPartition => {
+                if let Step::RestartAfterMovedPartition = step {
+                    cluster.network.state.lock().refuses_blocked_links = true;
+                    cluster.isolate_replicas(&majority[1..]);
+                    rng.sleep_up_to(3000).await;
+                }
                 let image = cluster.machines[index].disk.capture_image(&rng);
+                if matches!(step, Step::RestartAfterMovedPartition) && rng.sample_event(0.5) {
+                    cluster.crash_replica(index);
+                    cluster.block_links(|source, destination| {
+                        [source, destination].contains(&index)
+                            && !(majority.contains(&source) && majority.contains(&destination))
+                    });
+                    cluster.start_replica(index);
+                    rng.sleep_up_to(3000).await;
+                }
                 cluster.isolate_replicas(&majority);
-                rng.sleep_up_to(2000).await;
-                majority[1..].iter().for_each(|other| cluster.kill_process(*other));
-                cluster.kill_process(index);
+                rng.sleep_up_to([2000, 15_000][rng.sample_index(2)]).await;
+                majority.iter().for_each(|other| cluster.crash_replica(*other));
                 if rng.sample_event(0.5) {
-                    cluster.replace_disk_of_process(index, image);
+                    cluster.replace_disk(index, image);
                 }
                 cluster.start_replica(index);
                 cluster.isolate_replicas(&[]);
                 rng.sleep_up_to(5000).await;
             }
+            Step::ToggleRefusals => cluster.network.state.lock().refuses_blocked_links ^= true,
             Step::AssignRegions => {
                 let positions_ms = Vec::from_iter(
                     (0..replica_count).map(|_| [0u64, 35, 125][rng.sample_index(3)]),

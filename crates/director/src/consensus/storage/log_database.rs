@@ -1,8 +1,9 @@
 //! The on-disk form of the Raft log. Every function here blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, ensure};
+use openraft::EntryPayload;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use super::disk::{
@@ -29,6 +30,33 @@ pub(super) struct LogContents {
     pub entries: BTreeMap<u64, Entry>,
     /// Why no replica may run on this data again.
     pub divergence: Option<String>,
+    /// Includes the index of each membership in `entries`, so that finding one scans no commands.
+    pub membership_indexes: BTreeSet<u64>,
+    /// Counts the appended entries that may be another replica's start-up floor: the blank ones,
+    /// except for the first of each leader. It never decreases.
+    pub floor_entry_count: u64,
+}
+
+impl LogContents {
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.last_purged)
+    }
+
+    pub fn extend_entries(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            match entry.payload {
+                EntryPayload::Normal(_) => {}
+                EntryPayload::Membership(_) => {
+                    self.membership_indexes.insert(entry.log_id.index);
+                }
+                EntryPayload::Blank => {
+                    let leader_id = self.get_last_log_id().map(|log_id| log_id.leader_id);
+                    self.floor_entry_count += u64::from(leader_id == Some(entry.log_id.leader_id));
+                }
+            }
+            self.entries.insert(entry.log_id.index, entry);
+        }
+    }
 }
 
 pub(super) enum LogWrite {
@@ -62,15 +90,15 @@ pub(super) fn load_log(
     let mut contents = LogContents {
         vote: read_record(&records, VOTE_KEY)?,
         last_purged: read_record(&records, LAST_PURGED_KEY)?,
-        entries: BTreeMap::new(),
         divergence: read_record(&records, DIVERGENCE_KEY)?,
+        ..LogContents::default()
     };
     let first_index = contents.last_purged.map_or(0, |log_id| log_id.index + 1);
     for row in transaction.open_table(ENTRIES)?.range(first_index..)? {
         let (index, entry) = row?;
         let entry = decode_value(entry.value())
             .with_context(|| format!("cannot decode the log entry with index={}", index.value()))?;
-        contents.entries.insert(index.value(), entry);
+        contents.extend_entries([entry]);
     }
     drop(records);
     commit_irreversibly(database, transaction)?;

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::sync::Arc;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
@@ -14,7 +14,6 @@ use tokio::sync::{Notify, mpsc};
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::log_database::{LogContents, LogWrite, commit_writes, load_log};
-use crate::consensus::restart_record::{Bounds, RestartRecord};
 use crate::consensus::types::{Entry, LogId, ReplicaId, StoredMembership, TypeConfig, Vote};
 
 const WRITE_QUEUE_CAPACITY: usize = 1024;
@@ -26,7 +25,6 @@ type QueuedWrite = (LogWrite, IOFlushed<TypeConfig>);
 #[derive(Clone)]
 pub(crate) struct LogStore {
     pub replica_id: ReplicaId,
-    pub restart_record: Arc<RestartRecord>,
     contents: Arc<Mutex<LogContents>>,
     write_queue: mpsc::Sender<QueuedWrite>,
     appended: Arc<Notify>,
@@ -37,7 +35,6 @@ impl LogStore {
     pub fn open(
         database: Database,
         executor: Arc<dyn BlockingExecutor>,
-        restart_record: Arc<RestartRecord>,
         group_id: &str,
         new_replica_id: ReplicaId,
     ) -> anyhow::Result<Self> {
@@ -46,9 +43,9 @@ impl LogStore {
             anyhow::bail!(cause);
         }
         let (write_queue, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
-        tokio::spawn(run_writer(Arc::new(database), executor, restart_record.clone(), receiver));
+        tokio::spawn(run_writer(Arc::new(database), executor, receiver));
         let contents = Arc::new(Mutex::new(contents));
-        Ok(Self { replica_id, restart_record, contents, write_queue, appended: Arc::default() })
+        Ok(Self { replica_id, contents, write_queue, appended: Arc::default() })
     }
 
     /// Removes the entries after `committed` that this replica has appended as the latest leader
@@ -75,8 +72,32 @@ impl LogStore {
 
     /// Includes entries that are not yet synced.
     pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.contents.lock().get_last_log_id()
+    }
+
+    /// See [`LogContents::floor_entry_count`].
+    pub fn count_floor_entries(&self) -> u64 {
+        self.contents.lock().floor_entry_count
+    }
+
+    /// Returns the entries after `log_id`; none unless this log contains it and they fit in one batch.
+    pub fn list_entries_after(&self, log_id: LogId) -> Vec<Entry> {
         let contents = self.contents.lock();
-        contents.entries.last_key_value().map(|(_, entry)| entry.log_id).or(contents.last_purged)
+        let stored = contents.entries.get(&log_id.index).map(|entry| entry.log_id);
+        let entries = read_batch(&contents, log_id.index + 1..u64::MAX);
+        let is_small =
+            entries.iter().map(get_command_length).sum::<usize>() < MAX_REPLICATION_BYTES;
+        if is_small && stored.or(contents.last_purged) == Some(log_id) {
+            entries
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Appends and syncs `entries`. Raft must not run.
+    pub async fn extend_log(&self, entries: Vec<Entry>) -> io::Result<()> {
+        self.contents.lock().extend_entries(entries.iter().cloned());
+        self.write_and_sync(LogWrite::Append(entries)).await
     }
 
     pub fn find_entry(&self, index: u64) -> Option<Entry> {
@@ -91,7 +112,8 @@ impl LogStore {
     /// Returns the memberships whose log IDs are greater than `lower_bound`, the last one first.
     pub fn list_memberships(&self, lower_bound: Option<LogId>) -> Vec<StoredMembership> {
         let contents = self.contents.lock();
-        let entries = contents.entries.values().rev();
+        let indexes = contents.membership_indexes.iter().rev();
+        let entries = indexes.filter_map(|index| contents.entries.get(index));
         let convert_entry = |entry: &Entry| match &entry.payload {
             EntryPayload::Membership(membership) => {
                 Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
@@ -129,17 +151,14 @@ pub(crate) fn get_command_length(entry: &Entry) -> usize {
     }
 }
 
-/// Returns what Raft may acknowledge once `write` is synced.
-fn get_bounds(write: &LogWrite) -> Bounds {
-    match write {
-        LogWrite::SaveVote(vote) => Bounds { vote: Some(*vote), log_id: None },
-        LogWrite::Append(entries) => {
-            Bounds { vote: None, log_id: entries.last().map(|entry| entry.log_id) }
-        }
-        LogWrite::TruncateFrom(_) | LogWrite::PurgeThrough(_) | LogWrite::SaveDivergence(_) => {
-            Bounds::default()
-        }
-    }
+fn read_batch(contents: &LogContents, indexes: Range<u64>) -> Vec<Entry> {
+    let mut byte_count = 0;
+    let entries = contents.entries.range(indexes).take_while(|(_, entry)| {
+        let is_within_limit = byte_count < MAX_REPLICATION_BYTES;
+        byte_count += get_command_length(entry);
+        is_within_limit
+    });
+    entries.map(|(_, entry)| entry.clone()).collect()
 }
 
 /// Commits all queued writes with one sync. After one failure every later write fails too,
@@ -147,7 +166,6 @@ fn get_bounds(write: &LogWrite) -> Bounds {
 async fn run_writer(
     database: Arc<Database>,
     executor: Arc<dyn BlockingExecutor>,
-    restart_record: Arc<RestartRecord>,
     mut queue: mpsc::Receiver<QueuedWrite>,
 ) {
     let mut batch = Vec::new();
@@ -156,10 +174,8 @@ async fn run_writer(
         let (writes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
         if result.is_ok() {
             let database = database.clone();
-            let bounds = writes.iter().map(get_bounds).fold(Bounds::default(), Bounds::raise_to);
             result = run_blocking(&*executor, move || commit_writes(&database, &writes))
                 .await
-                .and_then(|()| restart_record.raise_bounds(bounds))
                 .map_err(|error| format!("cannot write the log: {error}"));
         }
         for callback in callbacks {
@@ -180,14 +196,7 @@ impl RaftLogReader<TypeConfig> for LogStore {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        let contents = self.contents.lock();
-        let mut byte_count = 0;
-        let entries = contents.entries.range(start..end.max(start)).take_while(|(_, entry)| {
-            let is_within_limit = byte_count < MAX_REPLICATION_BYTES;
-            byte_count += get_command_length(entry);
-            is_within_limit
-        });
-        Ok(entries.map(|(_, entry)| entry.clone()).collect())
+        Ok(read_batch(&self.contents.lock(), start..end.max(start)))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -217,8 +226,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         I: IntoIterator<Item = Entry> + Send,
     {
         let entries: Vec<Entry> = entries.into_iter().collect();
-        let rows = entries.iter().map(|entry| (entry.log_id.index, entry.clone()));
-        self.contents.lock().entries.extend(rows);
+        self.contents.lock().extend_entries(entries.iter().cloned());
         self.appended.notify_one();
         self.queue_write(LogWrite::Append(entries), callback).await
     }
@@ -233,6 +241,7 @@ impl RaftLogStorage<TypeConfig> for LogStore {
         {
             let mut contents = self.contents.lock();
             contents.entries = contents.entries.split_off(&(log_id.index + 1));
+            contents.membership_indexes.retain(|index| *index > log_id.index);
             contents.last_purged = Some(log_id);
         }
         self.queue_write(LogWrite::PurgeThrough(log_id), IOFlushed::noop()).await

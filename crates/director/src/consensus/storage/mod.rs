@@ -78,9 +78,7 @@ impl Disk {
     ) -> anyhow::Result<(LogStore, StateMachine<S>)> {
         let state_machine = StateMachine::open(self.snapshot_database, self.executor.clone())?;
         check_log_exists(&self.log_database, &state_machine.get_meta())?;
-        let record = state_machine.restart_record.clone();
-        let log_store =
-            LogStore::open(self.log_database, self.executor, record, group_id, new_replica_id)?;
+        let log_store = LogStore::open(self.log_database, self.executor, group_id, new_replica_id)?;
         Ok((log_store, state_machine))
     }
 }

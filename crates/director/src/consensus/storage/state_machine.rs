@@ -21,7 +21,6 @@ use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
 use super::disk::{BlockingExecutor, run_blocking};
 use super::snapshot_store::{SnapshotStore, StoredSnapshot};
 use crate::consensus::byte_stream::ByteStream;
-use crate::consensus::restart_record::{Bounds, RestartRecord};
 use crate::consensus::types::{
     Applied, EncodedCommand, Entry, LogId, ReplicatedState, Snapshot, SnapshotData, SnapshotMeta,
     TypeConfig,
@@ -60,7 +59,6 @@ pub(crate) struct StateMachine<S: ReplicatedState> {
     snapshot_times: Arc<Mutex<SnapshotTimes>>,
     /// Set when an entry for which `ReplicatedState::is_outdated` holds is applied.
     pub has_outdated_entry: Arc<AtomicBool>,
-    pub(super) restart_record: Arc<RestartRecord>,
     executor: Arc<dyn BlockingExecutor>,
     /// See [`Self::track_clones`].
     _token: Option<TaskTrackerToken>,
@@ -83,7 +81,6 @@ impl<S: ReplicatedState> StateMachine<S> {
             prepared_commands: Arc::default(),
             snapshot_store: Arc::new(snapshot_store),
             snapshot_times: Arc::default(),
-            restart_record: Arc::default(),
             executor,
             _token: None,
         })
@@ -288,8 +285,6 @@ impl<S: ReplicatedState> RaftStateMachine<TypeConfig> for StateMachine<S> {
             Ok(AppliedState { meta, state })
         })
         .await?;
-        let log_id = installed.meta.last_log_id;
-        self.restart_record.raise_bounds(Bounds { vote: None, log_id })?;
         let mut applied = self.applied.write();
         *applied = installed;
         self.updates.send(Applied::Reset).ok();
