@@ -66,6 +66,14 @@ async fn a_log_of_release_0_2_2_replays_to_the_state_that_release_had() {
     check_replayed_state("director-0.2.2").await;
 }
 
+/// The snapshot has the session `earlier`, and the log a restore and the session `show`. Both had
+/// running hosts, edits and clears, breaks, talkback, a take, a recording, a publisher that restarted,
+/// and a track and a host that were removed while hidden. Release 0.3.0 replayed it into `backup`.
+#[tokio::test]
+async fn a_log_of_release_0_3_0_replays_to_the_state_that_release_had() {
+    check_replayed_state("director-0.3.0").await;
+}
+
 #[tokio::test]
 async fn a_restore_keeps_the_revocations_of_the_latest_backup_file() {
     let archive = Archive::extract("director-0.2.0").await;
@@ -346,9 +354,11 @@ impl Director {
             assert_eq!(status, retry["status"], "key={key} reply={reply}");
             for (field, value) in retry["reply"].as_object().unwrap() {
                 // A later release may append advice to a refusal.
-                let actual = reply[field].as_str().and_then(|text| text.split_once("; clear them"));
-                let actual = actual.map_or_else(|| reply[field].clone(), |(text, _)| text.into());
-                assert_eq!(&actual, value, "key={key}");
+                let [actual, expected] = [&reply[field], value].map(|value| {
+                    let parts = value.as_str().and_then(|text| text.split_once("; clear them"));
+                    parts.map_or_else(|| value.clone(), |(text, _)| text.into())
+                });
+                assert_eq!(actual, expected, "key={key}");
             }
         }
     }
