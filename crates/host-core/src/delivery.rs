@@ -11,19 +11,20 @@ use bytes::Bytes;
 use trackmesh_protocol::edit::{Edit, Verdict};
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::{Bus, Manifest, TrackKind};
+use trackmesh_protocol::off_air::{Audience, OffAirRecord};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use self::rendition_switch::RenditionSelector;
-use crate::bus::BusHistory;
 use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
 use crate::encryption::Keyring;
 use crate::event::{DeliveredFrame, EARLY_LANE_COUNT, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
 use crate::message::{FrameHeader, FrameType, Signal};
+use crate::publish::find_earliest_content;
 use crate::relay::CachedFrame;
 use crate::relay::former_children::FormerChildren;
 use crate::segment::Segment;
@@ -194,7 +195,7 @@ pub(crate) struct Delivery {
     tracks: SmallMap<TrackId, Box<TrackDelivery>>,
     pub keyring: Keyring,
     pub edit_logs: EditLogs,
-    pub buses: BusHistory,
+    pub off_air: OffAirRecord,
     pub former_children: FormerChildren,
     keyframe_requests: Vec<StreamId>,
     /// The tracks that need a keyframe and have delivered no frame since.
@@ -212,7 +213,7 @@ impl Delivery {
             tracks: SmallMap::default(),
             keyring,
             edit_logs: EditLogs::default(),
-            buses: BusHistory::default(),
+            off_air: OffAirRecord::default(),
             former_children: FormerChildren::new(),
             keyframe_requests: Vec::new(),
             unrequested_keyframes: BTreeSet::new(),
@@ -328,6 +329,20 @@ impl Delivery {
             && self.earlier_frames.get(&track.name).is_some_and(|&(incarnation, last)| {
                 incarnation != position.incarnation && timestamp <= last
             });
+        // Either end may have missed a change, so both decide.
+        let captured_at = find_earliest_content(
+            segment.route.kind,
+            [Some(timestamp), track.last_delivered.map(|last| last.timestamp)],
+            Duration::from_millis(segment.input_delay_ms.into()),
+        );
+        let bus = match segment.monitor_hosts.contains(&links.local_host) {
+            true => Bus::Monitor,
+            false => self.off_air.select_bus(
+                stream.track,
+                Audience::Subscriber(links.local_host),
+                captured_at,
+            ),
+        };
         let predecessor = find_predecessor(&header, number);
         let continuity = match order {
             _ if steps_back => None,
@@ -367,7 +382,8 @@ impl Delivery {
             },
             previous_sequence,
             kind: segment.route.kind,
-            bus: self.buses.select_received_bus(links.local_host, segment, frame.captured_at),
+            bus,
+            is_talkback: false,
             payload,
             format,
             expires_at: frame.captured_at + FRAME_LIFETIME,

@@ -70,6 +70,8 @@ pub struct DeliveredFrame {
     pub kind: TrackKind,
     /// The driver must pass a monitor frame only to a reader that asks for that bus.
     pub bus: Bus,
+    /// Whether a frame of this host may hold talkback, which a recording omits.
+    pub is_talkback: bool,
     pub payload: Bytes,
     /// The publisher's `FrameAnnotations::format` if an edit has removed the payload, else empty.
     pub format: Bytes,

@@ -9,7 +9,6 @@
 //!                            delivery -> HostEvent::Frame
 //! ```
 
-mod bus;
 mod control;
 mod delivery;
 mod edit_log;

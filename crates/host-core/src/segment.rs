@@ -30,7 +30,7 @@ pub struct Segment {
     pub is_handover: bool,
     /// The members of the route whose broadcast must not play these frames.
     pub monitor_hosts: Vec<HostId>,
-    /// The `max_input_delay_ms` of audio whose input states no capture times, or else 0.
+    /// By how much the capture of audio may precede its timestamp. `u32::MAX` if that is unknown.
     pub input_delay_ms: u32,
     /// By planned node, the one-way delay of its link from the publisher. Empty for video.
     pub publisher_delays_ms: Vec<u8>,

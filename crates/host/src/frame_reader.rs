@@ -39,7 +39,7 @@ pub struct FrameReader {
     pub(crate) bus: Bus,
     /// Whether a reader of the program gets monitor audio as muted frames, instead of not at all.
     pub(crate) mutes_monitor_audio: bool,
-    /// A recorder also takes expired frames.
+    /// A recorder also takes expired frames, and skips talkback.
     pub(crate) is_recorder: bool,
     cursor: ReaderCursor,
 }
@@ -91,6 +91,7 @@ impl FrameReader {
                 {
                     continue;
                 }
+                Ok(frame) if self.is_recorder && frame.is_talkback => continue,
                 Ok(frame) if self.kind_filter.is_some_and(|kind| kind != frame.kind) => continue,
                 Ok(frame) if !self.track_filter.contains(&frame.metadata.track) => continue,
                 Ok(frame) => match self

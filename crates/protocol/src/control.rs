@@ -24,7 +24,7 @@ use crate::keys::{PublicKey, Secret};
 use crate::manifest::{Manifest, Track, TrackKind};
 use crate::measurement::HostMeasurement;
 use crate::name::fold_name;
-use crate::off_air::OffAirState;
+use crate::off_air::{OffAirRecord, OffAirState};
 use crate::operation::Operation;
 use crate::proxy::Envelope;
 use crate::route::Route;
@@ -404,8 +404,7 @@ pub struct HostSnapshot {
     /// and the `clear` that ends it are omitted together, some time after the clear's target,
     /// except for the last such pair of each track that hid content.
     pub edits: Vec<Edit>,
-    /// By kind, when a change last removed a track of this host while an edit hid its content.
-    pub hidden_until: BTreeMap<TrackKind, SessionTimestamp>,
+    pub off_air: OffAirRecord,
 }
 
 /// How to reach and authenticate a joined host.

@@ -1,11 +1,14 @@
-//! The breaks and monitor subscriptions that a host reports when it joins again.
+//! What is off air, and the part of it that a host reports when it joins again.
+
+mod record;
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::record::{Audience, FormerTrack, HidingEnds, ONGOING, OffAirRecord};
 use crate::ids::HostId;
-use crate::manifest::{Bus, Manifest, TrackKind};
+use crate::manifest::{Bus, Manifest, Track, TrackKind};
 use crate::name::fold_name;
 
 /// Bounds the size of a `Hello`.
@@ -20,6 +23,10 @@ pub struct OffAirState {
     break_exceptions: BTreeSet<u64>,
     /// By source and subscriber. See [`Self::has_monitor_subscription`].
     monitor_subscriptions: BTreeSet<u64>,
+    /// See [`OffAirRecord::create_report`].
+    // The wire form can omit only the last field.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden_tracks: Vec<FormerTrack>,
 }
 
 impl OffAirState {
@@ -51,7 +58,12 @@ impl OffAirState {
                 }
             }
         }
-        Self { is_session_in_break, break_exceptions, monitor_subscriptions }
+        Self {
+            is_session_in_break,
+            break_exceptions,
+            monitor_subscriptions,
+            hidden_tracks: Vec::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,6 +72,11 @@ impl OffAirState {
 
     pub fn is_in_break(&self, host: &str) -> bool {
         self.is_session_in_break != self.break_exceptions.contains(&hash_names(&[host]))
+    }
+
+    /// Returns whether the host's last track with the name of `track` was removed under an edit.
+    pub fn was_removed_under_edit(&self, track: &Track) -> bool {
+        self.hidden_tracks.iter().any(|former| former.was_removed_under_edit(track))
     }
 
     /// `source` is `HOST/TRACK`, or the name of the reporting host for any of its audio tracks.

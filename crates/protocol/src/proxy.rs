@@ -16,6 +16,7 @@ use crate::control::{Checkpoint, HostMessage, HostSnapshot};
 use crate::edit::Edit;
 use crate::ids::{HostId, Incarnation, TrackId};
 use crate::keys::{PublicKey, SecretHash};
+use crate::off_air::HidingEnds;
 use crate::route::Route;
 use crate::time::SessionTimestamp;
 
@@ -72,7 +73,7 @@ pub struct ProxyChunk {
 /// one while it was cut off, and to reach the subscribers that were added in that time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Renewal {
-    /// If false, the incarnation continues, and only `routes` apply.
+    /// If false, the incarnation continues, and only `routes` and `off_air` apply.
     pub is_renewed: bool,
     pub ended_incarnation: Incarnation,
     pub tracks: Vec<TrackId>,
@@ -80,6 +81,8 @@ pub struct Renewal {
     pub edits: Vec<Edit>,
     /// The host's current routes, or none unless they have such a subscriber.
     pub routes: Vec<Arc<Route>>,
+    /// The version of the manifest, and the entries of [`crate::off_air::OffAirRecord`] for `tracks`.
+    pub off_air: (u64, BTreeMap<TrackId, HidingEnds>),
     /// Those of the joined hosts that subscribe to one of its tracks, or publish one of its subscriptions.
     pub public_keys: BTreeMap<HostId, PublicKey>,
     /// The first revision after each recent start of the group, with that start's ID, in order.

@@ -1,5 +1,5 @@
 //! Gives a host the sealed renewal of each peer that was renewed, or got a subscriber, a track or a
-//! new publisher, while it was down.
+//! new publisher, while it was down, or that has a hidden track.
 //!
 //! Such a peer can publish again only once it knows its next incarnation and the verdicts of its
 //! edits, and it may return while no director runs.
@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use trackmesh_protocol::control::{Checkpoint, DirectorMessage, HostSnapshot};
 use trackmesh_protocol::ids::{HostId, Incarnation, RouteId, TrackId};
+use trackmesh_protocol::off_air::HidingEnds;
 use trackmesh_protocol::proxy::{Envelope, MAX_RENEWAL_BYTES, Renewal};
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
@@ -20,7 +21,7 @@ use crate::{Member, MemberStatus, Session};
 const MAX_DETECTION_DELAY_US: u64 = 5_000_000;
 
 /// A peer's renewal is sent again when one of these changes.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 struct SentRenewal {
     ended: Incarnation,
     /// Whether all its edits had a verdict.
@@ -29,6 +30,7 @@ struct SentRenewal {
     needs_snapshot: bool,
     /// The latest join of a host whose key it may lack.
     missed_join: Option<SessionTimestamp>,
+    off_air: BTreeMap<TrackId, HidingEnds>,
 }
 
 #[derive(Debug, Default)]
@@ -65,20 +67,28 @@ impl RenewalSender {
             let down_since = *self.down_since.entry(peer).or_insert(session.updated_at);
             let missed_join = (iter_counterparts(session, peer).map(|(_, it)| it.joined_at).max())
                 .filter(|time| down_since.0.saturating_sub(time.0) < MAX_DETECTION_DELAY_US);
+            let off_air = select_hidden_tracks(session, peer);
             // An envelope whose subscribers have been removed again must be replaced.
             if !member.is_publisher_unavailable
                 && routes.is_empty()
                 && !needs_snapshot
                 && missed_join.is_none()
+                && off_air.is_empty()
                 && !self.sent.contains_key(&peer)
             {
                 continue;
             }
             let is_settled = session.edits.list_pending().all(|record| record.publisher != peer);
             let newest_route = routes.iter().map(|route| route.id).max();
-            let state =
-                SentRenewal { ended, is_settled, newest_route, needs_snapshot, missed_join };
-            if self.sent.insert(peer, state) != Some(state)
+            let state = SentRenewal {
+                ended,
+                is_settled,
+                newest_route,
+                needs_snapshot,
+                missed_join,
+                off_air,
+            };
+            if self.sent.insert(peer, state.clone()) != Some(state)
                 && let Some(envelope) = seal_renewal(session, peer, ended, routes, needs_snapshot)
             {
                 return Some(DirectorMessage::Renewal(envelope));
@@ -99,6 +109,12 @@ impl RenewalSender {
             self.track_additions.extend(tracks.map(|(_, track)| (track.publisher, now)));
         }
     }
+}
+
+fn select_hidden_tracks(session: &Session, publisher: HostId) -> BTreeMap<TrackId, HidingEnds> {
+    let tracks = session.off_air.tracks.iter();
+    let published = tracks.filter(|(id, _)| session.find_publisher(**id) == Some(publisher));
+    published.map(|(id, ends)| (*id, ends.clone())).collect()
 }
 
 /// Iterates over the joined hosts that read a track of `host`, or whose track it reads.
@@ -170,6 +186,7 @@ fn seal_renewal(
         tracks,
         edits,
         routes,
+        off_air: (session.manifest.version, select_hidden_tracks(session, host)),
         public_keys: iter_counterparts(session, host)
             .map(|(id, it)| (id, it.peer.public_key))
             .collect(),

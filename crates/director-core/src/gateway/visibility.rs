@@ -38,7 +38,7 @@ pub(super) fn build_snapshot(session: &Session, host: HostId) -> HostSnapshot {
         .partition(|(id, _)| may_see_peer(session, host, **id));
     let routes = session.plan.streams.values().map(|routes| &routes.current);
     HostSnapshot {
-        hidden_until: session.hidden_until.get(&host).cloned().unwrap_or_default(),
+        off_air: session.off_air.select_for_host(&session.manifest.hosts[&host].name),
         revision: session.revision,
         timestamp: session.updated_at,
         proof: Default::default(),

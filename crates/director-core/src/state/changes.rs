@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use trackmesh_protocol::layout::Layout;
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::NameIndex;
 use trackmesh_protocol::operation::{Operation, validate_change_cost};
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
 
 use super::idempotency::Receipt;
-use super::{EditStore, MemberStatus, Quirk, Session};
+use super::{MemberStatus, Quirk, Session};
 use crate::command::{CommandError, CrewRequest, MemberChange, MemberUpdate};
 
 /// 400 for each of the greatest number of hosts.
@@ -50,12 +50,7 @@ impl Session {
         if request.keep_edits || !request.end_edits && !self.has_quirk(Quirk::ImplicitEndOfEdits) {
             self.validate_kept_edits(&operations)?;
         }
-        let previous_edits = request.end_edits.then(|| self.edits.clone());
         let receipt = self.change_manifest(author, &operations, expected_version)?;
-        if let Some(edits) = previous_edits {
-            self.record_removed_hiding(&previous, &edits);
-        }
-        self.record_ended_breaks(&previous);
         validate_growth(&previous, &self.manifest)?;
         self.expire_relinked_hosts(&previous);
         if !self.has_quirk(Quirk::NoDerivedNames) {
@@ -63,32 +58,6 @@ impl Session {
             self.expanded_names = expanded_names.into();
         }
         Ok(receipt)
-    }
-
-    /// Records the hidden tracks that a change has removed, for a publisher that joins soon after it.
-    fn record_removed_hiding(&mut self, previous: &Manifest, edits: &EditStore) {
-        for (id, track) in &previous.tracks {
-            if !self.manifest.tracks.contains_key(id)
-                && self.members.contains_key(&track.publisher)
-                && edits.has_uncleared_edits(self.updated_at, *id, 1)
-                && edits.list_active(*id).any(|edit| edit.operation.hides_content())
-            {
-                self.hidden_until
-                    .entry(track.publisher)
-                    .or_default()
-                    .insert(track.kind, self.updated_at);
-            }
-        }
-    }
-
-    /// Records the breaks that a change has ended, for a publisher that joins soon after it.
-    fn record_ended_breaks(&mut self, previous: &Manifest) {
-        for host in self.members.keys().filter(|_| previous.breaks != self.manifest.breaks) {
-            if previous.breaks.contains(*host) && !self.manifest.breaks.contains(*host) {
-                let hidden_until = self.hidden_until.entry(*host).or_default();
-                hidden_until.insert(TrackKind::Audio, self.updated_at);
-            }
-        }
     }
 
     pub(crate) fn validate_creation_time(

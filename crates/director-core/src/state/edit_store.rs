@@ -9,6 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, TrackId};
 use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::off_air::ONGOING;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::Quirk;
@@ -122,6 +123,24 @@ impl EditStore {
         let (edit_id, clear_id) =
             self.clears.get(&track)?.edit_ids.get_prev(&(id, EditId(u64::MAX)))?;
         (*edit_id == id).then(|| &self.records[clear_id].edit)
+    }
+
+    /// Lists the last capture time that each edit of `track` hides.
+    pub(super) fn list_hiding_ends(
+        &self,
+        track: TrackId,
+    ) -> impl Iterator<Item = SessionTimestamp> {
+        let hiding = self.list_active(track).filter(|edit| edit.operation.hides_content());
+        hiding.filter_map(move |edit| {
+            let clear = self.find_latest_clear(track, edit.id);
+            let Some((clear, target)) =
+                clear.zip(clear.and_then(|it| it.verdict.effective_target()))
+            else {
+                return Some(ONGOING);
+            };
+            let is_canceled = edit.target >= Some(target);
+            (!is_canceled).then_some(clear.min_target.unwrap_or(target))
+        })
     }
 
     pub(super) fn count_records(&self) -> usize {

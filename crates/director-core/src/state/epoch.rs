@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::{Checkpoint, RetainedEdits, RetainedState};
 use trackmesh_protocol::edit::{Refusal, Verdict};
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation};
+use trackmesh_protocol::manifest::Track;
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -204,6 +206,14 @@ impl Session {
         retained: &RetainedState,
     ) -> Result<(), CommandError> {
         self.recovery.retained_edits.entry(host).or_default().extend(retained.tracks.clone());
+        if !self.has_quirk(Quirk::NoOffAirRecord) {
+            let names = || retained.tracks.keys().chain(&retained.unedited_tracks);
+            let is_returned =
+                |it: &Track| names().all(|name| fold_name(name) != fold_name(it.local_name()));
+            let (record, report) =
+                (Arc::make_mut(&mut self.off_air), &retained.off_air.hidden_tracks);
+            record.merge_report((&self.manifest, host), report, self.updated_at, is_returned);
+        }
         self.reinstate_cleared_edits(host, retained);
         self.reinstate_edits();
         self.copy_edits_of_lost_tracks(host, retained);

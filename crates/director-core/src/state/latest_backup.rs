@@ -83,6 +83,9 @@ impl Session {
             self.list_edits_in_force(*id, now).map(|edit| (track.local_name(), edit))
         });
         let tracks = select_retained_edits(edits.collect(), &Default::default());
+        let mut off_air = OffAirState::new(manifest, host);
+        let find_clear = |id| self.edits.list_hiding_ends(id).filter(|end| *end <= now).max();
+        off_air.hidden_tracks = self.off_air.create_report(manifest, &restored.name, find_clear);
         RetainedState {
             checkpoint: Checkpoint {
                 manifest_version: manifest.version,
@@ -96,7 +99,7 @@ impl Session {
             tracks,
             has_running_predecessor: false,
             final_timestamps: Default::default(),
-            off_air: OffAirState::new(manifest, host),
+            off_air,
         }
     }
 

@@ -4,7 +4,8 @@ use serde_json::{Value, json};
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::DirectorMessage;
 use trackmesh_protocol::edit::EditOperation;
-use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::manifest::Bus;
+use trackmesh_protocol::off_air::{Audience, ONGOING, OffAirRecord};
 
 use super::*;
 use crate::test_harness::*;
@@ -363,21 +364,37 @@ fn a_change_ends_an_uncleared_edit_only_with_end_edits() {
     }
 }
 
-#[test]
-fn a_publisher_that_joins_learns_when_its_hidden_track_was_removed() {
-    let mut replica = Replica::new(2);
-    replica.connect_host(&create_join(0, 0)).unwrap();
-    replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
-    replica.change_manifest(json!([
-        {"op": "remove_track", "track": "h0/video"},
-        {"op": "remove_track", "track": "h1/video"},
-    ]));
+fn join_and_get_record(replica: &mut Replica, index: u32) -> OffAirRecord {
     replica.state = decode(&encode_stored(&replica.state)).unwrap();
-    for (index, expected) in [(0, vec![(TrackKind::Video, replica.timestamp)]), (1, Vec::new())] {
-        let mut connection = replica.connect_host(&create_join(index, 1)).unwrap();
-        let messages = replica.drain_messages(&mut connection);
-        let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
-        assert_eq!(Vec::from_iter(snapshot.hidden_until.clone()), expected);
+    let mut connection = replica.connect_host(&create_join(index, 1)).unwrap();
+    let messages = replica.drain_messages(&mut connection);
+    let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
+    snapshot.off_air.clone()
+}
+
+#[test]
+fn a_track_inherits_the_edit_of_its_namesake_at_any_time_and_that_of_another_within_70_s() {
+    for (name, interval_s, is_inherited) in [
+        ("h0/ｖideo", 3000, true),
+        ("h0/screen", 70, true),
+        ("h0/screen", 71, false),
+        ("h1/video", 0, false),
+    ] {
+        let mut replica = Replica::new(2);
+        replica.connect_host(&create_join(0, 0)).unwrap();
+        replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        replica.change_manifest(json!([
+            {"op": "remove_track", "track": "h0/video"},
+            {"op": "remove_track", "track": "h1/video"},
+        ]));
+        let expected = Vec::from_iter(is_inherited.then_some(Some(replica.timestamp)));
+        replica.timestamp.0 += interval_s * SECOND_US;
+        replica.change_manifest(
+            json!([{"op": "add_track", "track": name, "kind": "video", "bitrate_bps": 64000}]),
+        );
+        let tracks = join_and_get_record(&mut replica, 0).tracks;
+        let ends = Vec::from_iter(tracks.values().map(|ends| ends.edit));
+        assert_eq!(ends, expected, "name={name} interval_s={interval_s}");
     }
 }
 
@@ -389,11 +406,41 @@ fn a_publisher_that_joins_learns_when_its_break_ended() {
     }
     replica.change_manifest(json!([{"op": "start_break"}]));
     replica.change_manifest(json!([{"op": "end_break", "host": "h0"}]));
-    for (index, expected) in [(0, vec![(TrackKind::Audio, replica.timestamp)]), (1, Vec::new())] {
-        let mut connection = replica.connect_host(&create_join(index, 1)).unwrap();
-        let messages = replica.drain_messages(&mut connection);
-        let DirectorMessage::Snapshot(snapshot) = &messages[1] else { panic!("{messages:?}") };
-        assert_eq!(Vec::from_iter(snapshot.hidden_until.clone()), expected);
+    for (index, expected) in [(0, replica.timestamp), (1, ONGOING)] {
+        let track = replica.get_session().manifest.find_track(&format!("h{index}/audio")).unwrap();
+        let record = join_and_get_record(&mut replica, index);
+        assert_eq!(record.find_end(track, Audience::Publisher), Some(expected));
+    }
+}
+
+#[test]
+fn a_break_that_earlier_rules_started_enters_the_record() {
+    let mut replica = Replica::with_rules(1, RulesVersion::V6);
+    replica.change_manifest(json!([{"op": "start_break"}]));
+    replica.rules_version = RulesVersion::V7;
+    let track = replica.get_session().manifest.find_track("h0/audio").unwrap();
+    let record = join_and_get_record(&mut replica, 0);
+    assert_eq!(record.find_end(track, Audience::Publisher), Some(ONGOING));
+}
+
+#[test]
+fn a_standby_entry_of_a_scene_ends_talkback_only_under_earlier_rules() {
+    for (rules_version, standby, expected) in [
+        (RulesVersion::V6, true, (Bus::Program, true)),
+        (RulesVersion::V7, true, (Bus::Monitor, false)),
+        (RulesVersion::V7, false, (Bus::Program, false)),
+    ] {
+        let mut replica = Replica::with_rules(2, rules_version);
+        let host = json!({"subscriptions": [{"track": "h0/audio", "standby": standby}]});
+        replica.change_manifest(json!([
+            {"op": "set_scene", "name": "next", "scene": {"hosts": {"h1": host}}},
+            {"op": "subscribe", "host": "h1", "track": "h0/audio", "bus": "monitor"},
+            {"op": "take_scene", "name": "next"},
+        ]));
+        let manifest = &replica.get_session().manifest;
+        let track = &manifest.tracks[&manifest.find_track("h0/audio").unwrap()];
+        let subscriptions = track.subscriptions.values().map(|it| (it.bus, it.standby));
+        assert_eq!(Vec::from_iter(subscriptions), [expected], "{rules_version:?}");
     }
 }
 

@@ -10,6 +10,7 @@ use trackmesh_protocol::ids::{EditId, HostId, Incarnation, TrackId};
 use trackmesh_protocol::limits::MAX_EDITS_PER_TRACK;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::name::fold_name;
+use trackmesh_protocol::off_air::ONGOING;
 
 use super::epoch::EPOCH_AUTHOR;
 use super::{Audience, EditRecord, Quirk, Session};
@@ -62,6 +63,15 @@ impl Session {
         for (_, edits) in lost.take(MAX_RETAINED_EDITS) {
             for (id, _) in returned.iter().filter(|(_, track)| edits.matches_kind(track.kind)) {
                 self.reinstate_track_edits(**id, edits);
+            }
+        }
+        // A track that was removed under an edit returns hidden as a whole.
+        let unknown =
+            RetainedEdits { edits: Vec::new(), omitted: Some((EditId(0), self.updated_at)) };
+        for (id, _) in returned.iter().filter(|(_, it)| retained.off_air.was_removed_under_edit(it))
+        {
+            if self.edits.list_hiding_ends(**id).all(|end| end != ONGOING) {
+                self.reinstate_track_edits(**id, &unknown);
             }
         }
     }

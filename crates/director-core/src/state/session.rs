@@ -7,8 +7,9 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::ExpandedNames;
+use trackmesh_protocol::off_air::OffAirRecord;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::plan::{Plan, PlanDelta};
 use trackmesh_protocol::route::Route;
@@ -93,9 +94,8 @@ pub struct Session {
     #[serde(default)]
     pub(super) earlier_processes: EarlierProcesses,
     pub edits: EditStore,
-    /// See `HostSnapshot::hidden_until`.
     #[serde(default)]
-    pub(crate) hidden_until: OrdMap<HostId, BTreeMap<TrackKind, SessionTimestamp>>,
+    pub(crate) off_air: Arc<OffAirRecord>,
     /// Indexed by manifest version.
     pub history: BoundedLog<ChangeRecord, MAX_HISTORY_WEIGHT>,
     /// No host receives it, and a change has no revision.
@@ -166,7 +166,11 @@ impl Session {
             Some(expected) if expected != current => {
                 Err(CommandError::VersionConflict { expected, current })
             }
-            _ => Ok(self.manifest.apply_with_min_version(operations, self.recovery.min_version)?),
+            _ => Ok(self.manifest.apply_with_rules(
+                operations,
+                self.recovery.min_version,
+                self.has_quirk(Quirk::NoOffAirRecord),
+            )?),
         }
     }
 
@@ -241,6 +245,15 @@ impl Session {
             self.remove_members(|host| !manifest.hosts.contains_key(&host));
         }
         self.record_added_performers(&manifest);
+        if !self.has_quirk(Quirk::NoOffAirRecord) {
+            let find_edit_end = |track| self.edits.list_hiding_ends(track).max();
+            let manifests = [&*self.manifest, &manifest];
+            Arc::make_mut(&mut self.off_air).record_change(
+                manifests,
+                self.updated_at,
+                find_edit_end,
+            );
+        }
         self.edits.prune_removed_tracks(&manifest);
         self.manifest = manifest;
         let record = ChangeRecord {
@@ -266,10 +279,9 @@ impl Session {
     pub(super) fn remove_members(&mut self, is_removed: impl Fn(HostId) -> bool) {
         self.record_removals(&is_removed);
         let members = Arc::make_mut(&mut self.members);
-        for (id, member) in members.extract_if(.., |id, _| is_removed(*id)) {
+        for (_, member) in members.extract_if(.., |id, _| is_removed(*id)) {
             self.removed_incarnation =
                 self.removed_incarnation.max(member.get_publisher_incarnation());
-            self.hidden_until.remove(&id);
         }
         Arc::make_mut(&mut self.invitations).retain(|id, _| !is_removed(*id));
     }

@@ -29,8 +29,8 @@ use super::{Driver, SubmitError};
 
 /// The library's default of 128 KiB would take 3 GiB for 25,000 hosts.
 const SOCKET_BUFFER_BYTES: usize = 2048;
-/// A `Hello` with the greatest number of retained edits, tracks, breaks and subscriptions takes about 40 KiB.
-const MAX_HOST_MESSAGE_BYTES: usize = 48 << 10;
+/// A `Hello` with the greatest number of retained edits, tracks, breaks and subscriptions takes about 53 KiB.
+const MAX_HOST_MESSAGE_BYTES: usize = 64 << 10;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time in which a rejected host can report its exit, which shows that it sends no more frames.
 const EXIT_REPORT_TIMEOUT: Duration = Duration::from_secs(2);

@@ -349,6 +349,7 @@ impl HostCore {
             payload,
             annotations,
             session_time,
+            clock_lead: Duration::from_micros(member.clock.get_lead_us(now).max(0).cast_unsigned()),
             is_held,
         };
         member.publish_frame(&mut self.outputs, now, &frame)

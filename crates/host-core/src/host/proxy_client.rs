@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use trackmesh_protocol::control::{Hello, HelloIntent, Rejection};
 use trackmesh_protocol::ids::{HostId, Incarnation, TrackId};
-use trackmesh_protocol::manifest::{HostRole, Manifest};
+use trackmesh_protocol::manifest::{HostRole, Manifest, Subscription};
 use trackmesh_protocol::proxy::{Envelope, ProxyKeys};
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -280,11 +280,43 @@ pub(super) fn find_concerned_hosts(previous: &Manifest, current: &Manifest) -> B
         let [old, new] = [previous, current].map(|manifest| {
             manifest.tracks.get(id).map_or(&no_subscriptions, |track| &track.subscriptions)
         });
-        if !old.keys().eq(new.keys()) {
-            hosts.insert(track.publisher);
-            hosts.extend(old.keys().filter(|host| !new.contains_key(host)));
-            hosts.extend(new.keys().filter(|host| !old.contains_key(host)));
-        }
+        let get_state = |it: &Subscription| (it.bus, it.standby);
+        let is_changed =
+            |host: &&HostId| old.get(host).map(get_state) != new.get(host).map(get_state);
+        let changed = old.keys().chain(new.keys()).filter(is_changed);
+        hosts.extend(changed.flat_map(|host| [*host, track.publisher]));
     }
     hosts
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    #[test]
+    fn a_change_of_the_bus_or_of_standby_concerns_both_ends() {
+        let apply_change = |manifest: &Manifest, operations: Value| {
+            manifest
+                .apply_operations(&serde_json::from_value::<Vec<_>>(operations).unwrap())
+                .unwrap()
+        };
+        let subscription = json!({"op": "subscribe", "host": "b", "track": "a/voice"});
+        let operations = json!([
+            {"op": "add_host", "host": "a"},
+            {"op": "add_host", "host": "b"},
+            {"op": "add_track", "track": "a/voice", "kind": "audio", "bitrate_bps": 64000},
+            subscription,
+        ]);
+        let previous = apply_change(&Manifest::default(), operations);
+        for (field, value, expected_count) in
+            [("bus", json!("monitor"), 2), ("standby", json!(true), 2), ("priority", json!(1), 0)]
+        {
+            let mut operation = subscription.clone();
+            operation[field] = value;
+            let current = apply_change(&previous, json!([operation]));
+            assert_eq!(find_concerned_hosts(&previous, &current).len(), expected_count, "{field}");
+        }
+    }
 }

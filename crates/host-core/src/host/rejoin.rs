@@ -8,13 +8,11 @@ use trackmesh_protocol::off_air::OffAirState;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use super::member::Member;
-use crate::bus::BusHistory;
 use crate::delivery::DeliveredFrames;
 
 pub(super) struct EndedIncarnation {
     pub state: RetainedState,
     delivered_frames: DeliveredFrames,
-    buses: BusHistory,
     ended_at: MonotonicTime,
     /// The host's session clock at `ended_at`.
     timestamp: SessionTimestamp,
@@ -33,6 +31,11 @@ impl EndedIncarnation {
             .map(|track| track.local_name().to_owned())
             .filter(|name| !tracks.contains_key(name))
             .collect();
+        let mut off_air = OffAirState::new(&member.manifest, member.host);
+        let name = member.manifest.hosts.get(&member.host).map_or("", |host| &host.name);
+        let find_clear = |id| member.publisher.find_ledger(id)?.find_last_clear(timestamp);
+        off_air.hidden_tracks =
+            member.relay.delivery.off_air.create_report(&member.manifest, name, find_clear);
         Some(Self {
             state: RetainedState {
                 checkpoint,
@@ -41,9 +44,8 @@ impl EndedIncarnation {
                 unedited_tracks,
                 has_running_predecessor: false,
                 final_timestamps: member.find_final_timestamps(),
-                off_air: OffAirState::new(&member.manifest, member.host),
+                off_air,
             },
-            buses: member.relay.delivery.buses.clone(),
             delivered_frames: member.relay.delivery.list_last_frames(),
             ended_at: now,
             timestamp,
@@ -51,10 +53,9 @@ impl EndedIncarnation {
         })
     }
 
-    /// Tells the next incarnation what this process has sent and delivered, and what it kept off air.
+    /// Tells the next incarnation what this process has sent and delivered.
     pub fn pass_state(&self, next: &mut Member) {
         next.relay.delivery.earlier_frames.clone_from(&self.delivered_frames);
-        next.relay.delivery.buses.clone_from(&self.buses);
         next.lost_tracks.clone_from(&self.state.tracks);
         next.first_incarnation = self.first_incarnation;
         next.ended_sent_through = self.state.final_timestamps.sent_through;

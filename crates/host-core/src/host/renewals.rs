@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::control::DirectorMessage;
 use trackmesh_protocol::edit::Edit;
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, TrackId};
+use trackmesh_protocol::off_air::HidingEnds;
 use trackmesh_protocol::proxy::{Envelope, Renewal};
 use trackmesh_protocol::time::MonotonicTime;
 
@@ -28,6 +29,8 @@ pub(super) struct Renewals {
     routes_revision: Option<u64>,
     /// The applied renewal's edits of the tracks that this host's manifest does not have yet.
     pub deferred_edits: Vec<Edit>,
+    /// The latest `Renewal::off_air`.
+    off_air: (u64, BTreeMap<TrackId, HidingEnds>),
 }
 
 impl Member {
@@ -62,6 +65,14 @@ impl Member {
         }
     }
 
+    /// A renewal's routes can have subscribers whose bus this host's manifest lacks.
+    pub fn apply_renewed_hiding(&mut self) {
+        let (version, tracks) = &self.renewals.off_air;
+        if *version >= self.manifest.version {
+            self.relay.delivery.off_air.tracks.extend(tracks.clone());
+        }
+    }
+
     /// Continues on the current routes, unless the renewal has newer ones. Without a snapshot the
     /// checkpoint stays, so a director sends all else later.
     pub fn apply_renewal(
@@ -85,6 +96,10 @@ impl Member {
         }
         for (host, public_key) in renewal.public_keys {
             self.relay.delivery.keyring.insert_joined_host(host, public_key);
+        }
+        if renewal.off_air.0 > self.renewals.off_air.0 {
+            self.renewals.off_air = renewal.off_air;
+            self.apply_renewed_hiding();
         }
         if !renewal.is_renewed {
             if Some(envelope.sequence) > self.renewals.routes_revision {

@@ -52,7 +52,7 @@ impl Member {
             DirectorMessage::Update { revision, timestamp, update, proof }
                 if applied_revision.is_some_and(|applied| applied < revision) =>
             {
-                self.apply_update(outputs, now, revision, update)?;
+                self.apply_update(outputs, now, (revision, timestamp), update)?;
                 self.record_checkpoint(outputs, revision, timestamp, proof);
             }
             DirectorMessage::Pong { sent_at, timestamp, signature } => {
@@ -179,12 +179,11 @@ impl Member {
                 .events
                 .push_trace(|| TraceEvent::Joined { host: self.host, name: name.clone() });
         }
-        for (kind, end) in &snapshot.hidden_until {
-            self.publisher.record_removed_hiding(*kind, *end);
-        }
+        self.relay.delivery.off_air.clone_from(&snapshot.off_air);
         if snapshot.manifest != self.manifest {
             self.apply_manifest(outputs, now, snapshot.manifest.clone());
         }
+        self.apply_renewed_hiding();
         self.retain_peers(outputs, now, |host| snapshot.peers.contains_key(&host));
         self.hidden_peers = snapshot.hidden_peers.keys().copied().collect();
         self.relay.delivery.keyring.record_departures(|_| true);
@@ -211,7 +210,7 @@ impl Member {
         &mut self,
         outputs: &mut Outputs,
         now: MonotonicTime,
-        revision: u64,
+        (revision, timestamp): (u64, SessionTimestamp),
         update: SessionUpdate,
     ) -> Result<(), InconsistentMessage> {
         match update {
@@ -231,7 +230,15 @@ impl Member {
                     .filter(|manifest| manifest.version == version)
                     .ok_or(InconsistentMessage)?;
                 let concerned_hosts = find_concerned_hosts(&self.manifest, &manifest);
+                let find_edit_end =
+                    |id| self.publisher.find_ledger(id)?.find_end_of_hiding(timestamp);
+                self.relay.delivery.off_air.record_change(
+                    [&self.manifest, &manifest],
+                    timestamp,
+                    find_edit_end,
+                );
                 self.apply_manifest(outputs, now, Arc::new(manifest));
+                self.apply_renewed_hiding();
                 self.announce_revision(outputs, now, revision, |peer| {
                     concerned_hosts.contains(&peer)
                 });
@@ -292,9 +299,8 @@ impl Member {
             }
         }
         self.hidden_peers.retain(|host| manifest.hosts.contains_key(host));
-        self.publisher.apply_manifest(&manifest, self.clock.get_timestamp(now));
+        self.publisher.apply_manifest(&manifest);
         self.relay.delivery.apply_manifest(now, &manifest);
-        self.relay.delivery.buses.apply_manifest(now, self.host, &manifest);
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
         let sum_bitrates = |is_counted: &dyn Fn(&Track) -> bool| {
             (manifest.tracks.values().filter(|track| is_counted(track)))

@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use trackmesh_protocol::edit::EditOperation;
-use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::manifest::{Bus, TrackKind};
+use trackmesh_protocol::off_air::{Audience, ONGOING, OffAirRecord};
 use trackmesh_protocol::time::SessionTimestamp;
 
-use super::frame_output::SendContext;
 use super::track::PublishedTrack;
 use super::{FrameAnnotations, PublishError, SubmittedFrame};
 
@@ -29,44 +29,49 @@ pub enum CaptureTime {
     Unverified,
 }
 
-/// By how much a frame's capture may precede its timestamp.
-#[derive(Clone, Copy, Default)]
-pub(super) struct InputDelay {
-    /// The part that the crew has stated.
-    pub margin_ms: u32,
-    /// Includes the measured lateness.
-    pub total: Duration,
+/// Returns the earliest capture time of the content of a frame, from its timestamp and that of its
+/// predecessor. Audio repeats part of the latter, as error correction or in overlapping windows.
+pub(crate) fn find_earliest_content(
+    kind: TrackKind,
+    [timestamp, previous]: [Option<SessionTimestamp>; 2],
+    input_delay: Duration,
+) -> SessionTimestamp {
+    let timestamps = [timestamp, previous.filter(|_| kind == TrackKind::Audio)];
+    let earliest = timestamps.into_iter().flatten().min().unwrap_or_default();
+    SessionTimestamp(earliest.0.saturating_sub(input_delay.as_micros() as u64))
 }
 
 impl PublishedTrack {
+    /// Returns by how much the capture of `frame`, on the directors' clock, may precede its timestamp.
     /// Is zero for video, whose monitor bus is a preview from which a take must not wait.
-    pub fn compute_audio_input_delay(&self, frame: &SubmittedFrame) -> InputDelay {
-        if self.descriptor.kind != TrackKind::Audio {
-            return InputDelay::default();
+    pub fn compute_audio_input_delay(&self, frame: &SubmittedFrame) -> Duration {
+        let FrameAnnotations { capture_time, added_delay, .. } = *frame.annotations;
+        match (self.descriptor.kind, capture_time) {
+            (TrackKind::Video, _) => Duration::ZERO,
+            (_, CaptureTime::Unverified) => Duration::from_millis(u32::MAX.into()),
+            _ => self.get_margin(frame).saturating_add(added_delay + frame.clock_lead),
         }
-        let margin = self.get_margin(frame);
-        let margin_ms = margin.as_millis().try_into().unwrap_or(u32::MAX);
-        InputDelay { margin_ms, total: margin.saturating_add(frame.annotations.added_delay) }
     }
 
-    /// Fails, so that the crew is told, if the monitor bus would keep `frame` off air for long.
-    pub fn validate_return_to_program(
+    /// Fails, so that the crew is told, if the input's delay keeps `frame` off a program for long.
+    pub fn check_programs(
         &self,
-        context: &SendContext,
+        record: &OffAirRecord,
         frame: &SubmittedFrame,
     ) -> Result<(), PublishError> {
-        let FrameAnnotations { capture_time, added_delay, .. } = *frame.annotations;
-        if capture_time != CaptureTime::Unverified && added_delay < MAX_LATENESS {
-            return Ok(());
-        }
-        let earliest_capture = context.links.now - self.compute_audio_input_delay(frame).total;
-        match context.relay.delivery.buses.find_latest_return(self.id, &self.descriptor) {
-            Some(_) if capture_time == CaptureTime::Unverified => {
-                Err(PublishError::UnverifiedInput)
-            }
-            Some(end) if earliest_capture <= end => Err(PublishError::PrecedesClear),
-            _ => Ok(()),
-        }
+        let error = match frame.annotations.capture_time {
+            CaptureTime::Unverified => PublishError::UnverifiedInput,
+            _ if frame.annotations.added_delay >= MAX_LATENESS => PublishError::PrecedesClear,
+            _ => return Ok(()),
+        };
+        let delay_us = self.compute_audio_input_delay(frame).as_micros() as u64;
+        let captured_at = SessionTimestamp(frame.session_time.0.saturating_sub(delay_us));
+        let programs =
+            self.descriptor.subscriptions.iter().filter(|(_, it)| it.bus == Bus::Program);
+        let audiences = programs.map(|(host, _)| Audience::Subscriber(*host));
+        let mut ends =
+            audiences.chain([Audience::Publisher]).flat_map(|it| record.find_end(self.id, it));
+        if ends.any(|end| (captured_at..ONGOING).contains(&end)) { Err(error) } else { Ok(()) }
     }
 
     fn get_margin(&self, frame: &SubmittedFrame) -> Duration {
@@ -76,8 +81,12 @@ impl PublishedTrack {
         }
     }
 
-    /// Makes later clears start as late as input like `frame` needs.
-    pub fn record_input_delay(&mut self, frame: &SubmittedFrame) {
+    /// Gives the ledger the delay that later clears need, and the end of the edits that it lacks.
+    pub fn record_input_delay(&mut self, record: &OffAirRecord, frame: &SubmittedFrame) {
+        let lead_us = frame.clock_lead.as_micros() as u64;
+        let end = record.tracks.get(&self.id).and_then(|ends| ends.edit);
+        self.edits.inherited_hiding_end =
+            end.map(|end| SessionTimestamp(end.0.saturating_add(lead_us)));
         let lateness = Some(frame.annotations.added_delay).filter(|it| *it < MAX_LATENESS);
         self.edits.input_delay = self.get_margin(frame) + lateness.unwrap_or_default();
     }

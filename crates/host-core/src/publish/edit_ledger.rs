@@ -45,7 +45,7 @@ struct EndedEdit {
     operation: EditOperation,
 }
 
-pub(super) struct EditLedger {
+pub(crate) struct EditLedger {
     incarnation: Incarnation,
     /// The greatest timestamp that this incarnation has sent.
     pub newest_timestamp: Option<SessionTimestamp>,
@@ -63,6 +63,8 @@ pub(super) struct EditLedger {
     newest_removed_clear: Option<SessionTimestamp>,
     /// By the target and the ID of the `clear`. An entry outlasts both edits.
     ended: BTreeMap<(SessionTimestamp, EditId), EndedEdit>,
+    /// The last capture time that an edit of an earlier track or epoch has hidden.
+    pub inherited_hiding_end: Option<SessionTimestamp>,
     /// How far the timestamps of the track's input are expected to be past its capture times.
     pub input_delay: Duration,
     /// The edits that are still in the log and no longer in `in_force`.
@@ -87,6 +89,7 @@ impl EditLedger {
             clears: BTreeMap::new(),
             newest_removed_clear: None,
             ended: BTreeMap::new(),
+            inherited_hiding_end: None,
             input_delay: Duration::ZERO,
             removed: Vec::new(),
             decisions: BTreeMap::new(),
@@ -229,7 +232,7 @@ impl EditLedger {
     pub fn has_clear_between(&self, first: SessionTimestamp, last: SessionTimestamp) -> bool {
         let later_clears = self.clears.range((first, EditId(u64::MAX))..);
         let mut clears = later_clears.take_while(|((target, _), _)| *target <= last);
-        self.newest_removed_clear > Some(first)
+        self.newest_removed_clear.max(self.inherited_hiding_end) > Some(first)
             || clears.any(|((target, _), edit_id)| self.starts_before(*edit_id, *target))
     }
 
@@ -246,19 +249,20 @@ impl EditLedger {
                 it.ended_at > if it.is_real_time { captured_at } else { arrived_at }
             })
             .map(|(_, edit)| edit.operation)
+            .chain((self.inherited_hiding_end > Some(captured_at)).then_some(EditOperation::Blank))
     }
 
-    /// Returns the last capture time that an edit has hidden, if the track ends at `session_time`.
-    pub fn find_end_of_hiding(&self, session_time: SessionTimestamp) -> Option<SessionTimestamp> {
-        let is_hiding = self.in_force.values().any(|edit| edit.operation.hides_content());
-        let cleared_at = self.ended.values().map(|edit| edit.ended_at.min(session_time)).max();
-        is_hiding.then_some(session_time).or(cleared_at)
+    /// Returns the last capture time up to `limit` from which a `clear` has shown hidden content.
+    pub fn find_last_clear(&self, limit: SessionTimestamp) -> Option<SessionTimestamp> {
+        self.ended.values().map(|edit| edit.ended_at).filter(|end| *end <= limit).max()
     }
 
-    /// Withholds the input that may have been captured before `ended_at`, under another track's edit.
-    pub fn record_earlier_hiding(&mut self, ended_at: SessionTimestamp) {
-        let edit = EndedEdit { ended_at, is_real_time: true, operation: EditOperation::Blank };
-        self.ended.insert((ended_at, EditId(0)), edit);
+    /// Returns the last capture time that an edit has hidden, if the track ends at `removed_at`.
+    pub fn find_end_of_hiding(&self, removed_at: SessionTimestamp) -> Option<SessionTimestamp> {
+        let in_force = self.in_force.values().map(|edit| edit.operation);
+        let mut operations = in_force.chain(self.inherited.values().map(|edit| edit.operation));
+        let is_hiding = operations.any(|operation| operation.hides_content());
+        is_hiding.then_some(removed_at).or(self.find_last_clear(removed_at))
     }
 
     fn starts_before(&self, id: EditId, timestamp: SessionTimestamp) -> bool {

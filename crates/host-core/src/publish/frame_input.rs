@@ -34,9 +34,8 @@ impl PublishedTrack {
             .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
         let now = context.links.now;
         let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
-        self.record_input_delay(submitted);
+        self.record_input_delay(&context.relay.delivery.off_air, submitted);
         let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
-            .and_then(|()| self.validate_return_to_program(context, submitted))
             .and_then(|()| self.list_passed_operations(submitted, timestamp, kind.is_h264()))
             .and_then(|_| estimate_capture_time(now, submitted, timestamp))
             .inspect_err(|error| {
@@ -76,6 +75,7 @@ impl PublishedTrack {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
         }
         context.links.events.counters.published_frames += 1;
+        self.check_programs(&context.relay.delivery.off_air, submitted)?;
         let (incarnation, warning) = (context.incarnation, self.find_warning(now, input));
         Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess, warning })
     }

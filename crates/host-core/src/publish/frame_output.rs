@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::off_air::Audience;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use super::capture_time::find_earliest_content;
 use super::output_queue::{AdmittedFrame, Content, QueuedFrame};
 use super::stream::OutgoingFrame;
 use super::track::PublishedTrack;
@@ -146,6 +148,9 @@ impl PublishedTrack {
         }
         let last_sent_sequence = stream.last_sent_sequence.replace(sequence);
         let previous_sequence = stream.chain.take_predecessor(sequence);
+        let timestamps = [Some(frame.timestamp), stream.newest_sent_timestamp];
+        let earliest_content =
+            find_earliest_content(self.descriptor.kind, timestamps, frame.input_delay);
         stream.newest_sent_timestamp =
             stream.newest_sent_timestamp.filter(|_| !keyframe).max(Some(frame.timestamp));
         stream.stage_output.is_decodable = false;
@@ -156,6 +161,7 @@ impl PublishedTrack {
                 previous_sequence,
                 timestamp: frame.timestamp,
                 captured_at,
+                earliest_content,
                 input_delay: frame.input_delay,
                 frame_type,
                 excess: is_excess,
@@ -168,7 +174,8 @@ impl PublishedTrack {
         }
         self.record_sent_frame(now, index, keyframe && !frame.is_held);
         if index == 0 && context.has_local_readers {
-            let (buses, payload) = (&context.relay.delivery.buses, Bytes::copy_from_slice(payload));
+            let (record, payload) =
+                (&context.relay.delivery.off_air, Bytes::copy_from_slice(payload));
             let (payload, format) = match frame.edits.removes_payload() {
                 true => (Bytes::new(), payload),
                 false => (payload, Bytes::new()),
@@ -189,7 +196,8 @@ impl PublishedTrack {
                 },
                 previous_sequence,
                 kind: self.descriptor.kind,
-                bus: buses.select_own_bus(&self.descriptor, captured_at - frame.input_delay.total),
+                bus: record.select_bus(self.id, Audience::Publisher, earliest_content),
+                is_talkback: record.is_talkback(self.id, earliest_content),
                 payload,
                 format,
                 expires_at: captured_at + FRAME_LIFETIME,

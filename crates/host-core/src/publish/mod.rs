@@ -33,13 +33,15 @@ use trackmesh_protocol::edit::{Edit, Refusal, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::{EditId, HostId, Incarnation, RouteId, StreamId, TrackId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 pub use self::capture_time::CaptureTime;
-use self::edit_ledger::{EditLedger, compute_min_timestamp};
+pub(crate) use self::capture_time::find_earliest_content;
+pub(crate) use self::edit_ledger::EditLedger;
+use self::edit_ledger::compute_min_timestamp;
 pub use self::error::PublishError;
 use self::frame_output::SendContext;
 pub use self::stage_report::StageWarning;
@@ -108,6 +110,8 @@ pub(crate) struct SubmittedFrame<'a> {
     pub payload: &'a [u8],
     pub annotations: &'a FrameAnnotations,
     pub session_time: SessionTimestamp,
+    /// How far `session_time` is known to be ahead of the directors' clock.
+    pub clock_lead: Duration,
     /// Whether peers may still report earlier timestamps that exceed this frame's. It is then not sent.
     pub is_held: bool,
 }
@@ -128,8 +132,6 @@ pub(crate) struct Publisher {
     first_sequence: u64,
     /// The greatest timestamp that removed tracks sent.
     removed_timestamp: Option<SessionTimestamp>,
-    /// By kind, until when the edits of removed tracks hid content.
-    hidden_until: BTreeMap<TrackKind, SessionTimestamp>,
     /// The decisions for removed tracks whose verdict is not committed yet.
     removed_decisions: BTreeMap<EditId, Verdict>,
     newest_route_id: Option<RouteId>,
@@ -150,7 +152,6 @@ impl Publisher {
             tracks: BTreeMap::new(),
             first_sequence: 0,
             removed_timestamp: None,
-            hidden_until: BTreeMap::new(),
             removed_decisions: BTreeMap::new(),
             newest_route_id: None,
             next_edit_update_at: None,
@@ -161,7 +162,7 @@ impl Publisher {
     pub fn renew(&mut self, incarnation: Incarnation, now: SessionTimestamp, manifest: &Manifest) {
         let inherited_timestamp = self.inherited_timestamp.max(self.find_sent_timestamp());
         *self = Self { inherited_timestamp, ..Self::new(self.host, incarnation, now) };
-        self.apply_manifest(manifest, now);
+        self.apply_manifest(manifest);
     }
 
     /// Returns the greatest timestamp that this incarnation has sent.
@@ -301,25 +302,18 @@ impl Publisher {
         relay.delivery.edit_logs.report_changes(links, manifest, session_time);
     }
 
-    /// Records that an edit hid a removed track of `kind` until `end`.
-    pub fn record_removed_hiding(&mut self, kind: TrackKind, end: SessionTimestamp) {
-        let latest = self.hidden_until.entry(kind).or_default();
-        *latest = end.max(*latest);
+    pub fn find_ledger(&self, track: TrackId) -> Option<&EditLedger> {
+        self.tracks.get(&track).map(|track| &track.edits)
     }
 
-    pub fn apply_manifest(&mut self, manifest: &Manifest, session_time: SessionTimestamp) {
+    pub fn apply_manifest(&mut self, manifest: &Manifest) {
         let removed = self.tracks.extract_if(.., |id, _| !manifest.tracks.contains_key(id));
         for (_, track) in Vec::from_iter(removed) {
             self.first_sequence = self.first_sequence.max(track.next_sequence);
             self.inherited_timestamp = self.inherited_timestamp.max(track.edits.newest_timestamp);
             self.removed_timestamp = self.removed_timestamp.max(track.edits.newest_timestamp);
             self.removed_decisions.extend(track.edits.iter_decisions());
-            if let Some(end) = track.edits.find_end_of_hiding(session_time) {
-                self.record_removed_hiding(track.descriptor.kind, end);
-            }
         }
-        let max_lateness_us = capture_time::MAX_LATENESS.as_micros() as u64;
-        self.hidden_until.retain(|_, end| session_time.0.saturating_sub(end.0) < max_lateness_us);
         for (id, descriptor) in
             manifest.tracks.iter().filter(|(_, track)| track.publisher == self.host)
         {
@@ -328,11 +322,7 @@ impl Publisher {
                 .entry(*id)
                 .and_modify(|track| track.update_descriptor(descriptor))
                 .or_insert_with(|| {
-                    let mut edits = EditLedger::new(self.incarnation, self.inherited_timestamp);
-                    // The encoder of a removed track may continue on this one, under any name.
-                    if let Some(end) = self.hidden_until.get(&descriptor.kind) {
-                        edits.record_earlier_hiding(*end);
-                    }
+                    let edits = EditLedger::new(self.incarnation, self.inherited_timestamp);
                     PublishedTrack::new(*id, descriptor.clone(), edits, self.first_sequence)
                 });
             let draws_track = |host: &HostId| {

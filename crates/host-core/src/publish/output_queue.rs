@@ -11,7 +11,6 @@ use trackmesh_protocol::limits::MAX_SENT_FRAME_LEAD;
 use trackmesh_protocol::stage::StagePicture;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
-use super::capture_time::InputDelay;
 use crate::links::FRAME_LIFETIME;
 
 /// Beyond this many frames, the first one stops waiting.
@@ -30,7 +29,7 @@ pub(super) struct AdmittedFrame {
     pub timestamp: SessionTimestamp,
     /// With B-frames, this can be ahead of the time of submission.
     pub captured_at: MonotonicTime,
-    pub input_delay: InputDelay,
+    pub input_delay: Duration,
     pub submitted_at: MonotonicTime,
     /// When the session clock reaches `timestamp`, or else `submitted_at`.
     pub due_at: MonotonicTime,

@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_protocol::ids::Incarnation;
+use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
+use trackmesh_protocol::manifest::Bus;
+use trackmesh_protocol::off_air::Audience;
 use trackmesh_protocol::route::{Route, compute_transfer_bytes, estimate_signaling_bps};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
 use super::PublishError;
 use super::bitrate_meter::BitrateMeter;
-use super::capture_time::InputDelay;
 use super::frame_chain::FrameChain;
 use super::opus_gate::OpusGate;
 use super::output_queue::OutputQueue;
@@ -35,6 +36,8 @@ use crate::segment::Segment;
 const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
 /// After this long without a frame, a new route or edit does not wait for the next one.
 const ENCODER_IDLE_TIME: Duration = Duration::from_millis(100);
+/// A segment rounds its input delay up to this, so that few changes of lateness start another.
+const INPUT_DELAY_STEP_MS: u32 = 50;
 /// Requests are coalesced, because each keyframe is a burst on every relay of the track.
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The share of the uplink that a large frame gets. Headers and the pacer's margin take 7%, and
@@ -49,7 +52,8 @@ pub(super) struct OutgoingFrame<'a> {
     pub previous_sequence: Option<u64>,
     pub timestamp: SessionTimestamp,
     pub captured_at: MonotonicTime,
-    pub input_delay: InputDelay,
+    pub earliest_content: SessionTimestamp,
+    pub input_delay: Duration,
     pub frame_type: FrameType,
     pub excess: bool,
     pub edit_version: u64,
@@ -140,9 +144,14 @@ impl PublishedStream {
             keyframe: frame.frame_type != FrameType::Dependent,
             route: route.id,
         });
-        let InputDelay { margin_ms: input_delay_ms, total } = frame.input_delay;
-        let monitor_hosts =
-            relay.delivery.buses.list_monitor_hosts(route, frame.captured_at - total);
+        let input_delay_ms =
+            frame.input_delay.as_millis().next_multiple_of(INPUT_DELAY_STEP_MS.into());
+        let input_delay_ms = u32::try_from(input_delay_ms).unwrap_or(u32::MAX);
+        let is_monitor = |host: &HostId| {
+            let (record, audience) = (&relay.delivery.off_air, Audience::Subscriber(*host));
+            record.select_bus(route.stream.track, audience, frame.earliest_content) == Bus::Monitor
+        };
+        let monitor_hosts = Vec::from_iter(route.iter_subscribers().filter(is_monitor));
         self.segment.take_if(|(segment, last_frame_at)| {
             segment.route.id != route.id
                 || !self
@@ -150,7 +159,10 @@ impl PublishedStream {
                     .as_mut()
                     .is_some_and(|key| key.review_readers(&relay.delivery, route))
                 || segment.monitor_hosts != monitor_hosts
-                || segment.input_delay_ms != input_delay_ms
+                || segment
+                    .input_delay_ms
+                    .checked_sub(input_delay_ms)
+                    .is_none_or(|it| it > INPUT_DELAY_STEP_MS)
                 || now - *last_frame_at > SEGMENT_IDLE_TIME
         });
         let (segment, last_frame_at) = self.segment.get_or_insert_with(|| {

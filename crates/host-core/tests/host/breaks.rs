@@ -13,7 +13,7 @@ use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
 
 use crate::network::Network;
-use crate::rejoin::{admit_host, expire_host};
+use crate::rejoin::expire_host;
 use crate::subscriptions::change_manifest;
 
 const ALL_HOSTS: &[usize] = &[0, 1, 2];
@@ -66,6 +66,17 @@ fn publish_frame(
     core.publish_annotated_frame(now, name, None, metadata, &[7; 160], &annotations).map(drop)
 }
 
+fn take_buses(network: &mut Network) -> [Vec<Bus>; 3] {
+    [0, 1, 2].map(|index| {
+        let host = &mut network.hosts[index];
+        let published = host.events.drain(..).filter_map(|event| match event {
+            HostEvent::FramePublished(frame) => Some(frame),
+            _ => None,
+        });
+        published.chain(host.frames.drain(..)).map(|frame| frame.bus).collect()
+    })
+}
+
 /// Publishes 30 frames, and counts by host those that precede the first on its program bus.
 fn count_monitor_frames(
     network: &mut Network,
@@ -78,14 +89,8 @@ fn count_monitor_frames(
         publish_frame(network, name, capture_time, lateness_ms).unwrap();
     }
     network.advance_time(FRAME_INTERVAL_MS);
-    [0, 1, 2].map(|index| {
-        let host = &mut network.hosts[index];
-        let published = host.events.drain(..).filter_map(|event| match event {
-            HostEvent::FramePublished(frame) => Some(frame),
-            _ => None,
-        });
-        let buses = Vec::from_iter(published.chain(host.frames.drain(..)).map(|frame| frame.bus));
-        assert_eq!(buses.len(), 30, "index={index}");
+    take_buses(network).map(|buses| {
+        assert_eq!(buses.len(), 30);
         let monitor_count = buses.iter().take_while(|bus| **bus == Bus::Monitor).count();
         assert!(!buses[monitor_count..].contains(&Bus::Monitor), "buses={buses:?}");
         monitor_count
@@ -98,10 +103,11 @@ fn build_subscription(bus: &str) -> Value {
 
 #[test]
 fn the_end_of_a_break_is_postponed_by_the_delay_of_the_input() {
+    // Each count includes the frame that may repeat its hidden predecessor.
     for (capture_time, lateness_ms, expected_count) in [
-        (CaptureTime::Stated, 0, 0),
-        (CaptureTime::Bounded, 0, 10),
-        (CaptureTime::Bounded, 700, 17),
+        (CaptureTime::Stated, 0, 1),
+        (CaptureTime::Bounded, 0, 11),
+        (CaptureTime::Bounded, 700, 18),
     ] {
         let mut network = start_network();
         assert_eq!(count_monitor_frames(&mut network, "voice", capture_time, lateness_ms), [0; 3]);
@@ -118,10 +124,10 @@ fn either_end_postpones_a_return_that_the_other_has_missed() {
     let talkback = [build_subscription("monitor"), build_subscription("program")];
     let short_break = [json!({"op": "start_break"}), json!({"op": "end_break"})];
     for (operations, index, expected) in [
-        (&short_break, 0, [10, 10, 10]),
-        (&short_break, 1, [0, 10, 0]),
-        (&talkback, 0, [0, 10, 0]),
-        (&talkback, 1, [0, 10, 0]),
+        (&short_break, 0, [11, 11, 11]),
+        (&short_break, 1, [0, 11, 0]),
+        (&talkback, 0, [0, 11, 0]),
+        (&talkback, 1, [0, 11, 0]),
     ] {
         let mut network = start_network();
         for operation in operations {
@@ -134,7 +140,7 @@ fn either_end_postpones_a_return_that_the_other_has_missed() {
 
 #[test]
 fn a_program_subscription_waits_only_for_the_rest_of_the_delay_after_talkback() {
-    for (interval_ms, expected_count) in [(500, 5), (2_000, 0)] {
+    for (interval_ms, expected_count) in [(500, 6), (2_000, 0)] {
         let mut network = start_network();
         send_change(&mut network, ALL_HOSTS, json!([build_subscription("monitor")]));
         let removal = json!([{"op": "unsubscribe", "host": "h1", "track": "h0/voice"}]);
@@ -149,7 +155,7 @@ fn a_program_subscription_waits_only_for_the_rest_of_the_delay_after_talkback() 
 #[test]
 fn a_track_that_is_renamed_as_it_returns_to_air_waits_for_its_encoder() {
     for (start, expected) in
-        [(json!({"op": "start_break"}), [10; 3]), (build_subscription("monitor"), [0, 10, 0])]
+        [(json!({"op": "start_break"}), [11; 3]), (build_subscription("monitor"), [0, 11, 0])]
     {
         let mut network = start_network();
         send_change(&mut network, ALL_HOSTS, json!([start]));
@@ -160,7 +166,7 @@ fn a_track_that_is_renamed_as_it_returns_to_air_waits_for_its_encoder() {
 }
 
 #[test]
-fn input_with_an_unknown_or_long_delay_is_heard_during_a_break_and_refused_after_it() {
+fn input_with_an_unknown_or_long_delay_stays_on_the_monitor_bus_after_a_break() {
     for (capture_time, lateness_ms, error) in [
         (CaptureTime::Unverified, 0, PublishError::UnverifiedInput),
         (CaptureTime::Bounded, 600_000, PublishError::PrecedesClear),
@@ -172,6 +178,8 @@ fn input_with_an_unknown_or_long_delay_is_heard_during_a_break_and_refused_after
         send_change(&mut network, ALL_HOSTS, json!([{"op": "end_break"}]));
         network.advance_time(5_000);
         assert_eq!(publish_frame(&mut network, "voice", capture_time, lateness_ms), Err(error));
+        network.advance_time(FRAME_INTERVAL_MS);
+        assert_eq!(take_buses(&mut network), [[Bus::Monitor]; 3]);
         assert_eq!(count_monitor_frames(&mut network, "voice", CaptureTime::Bounded, 0), [0; 3]);
     }
 }
@@ -188,22 +196,9 @@ fn a_host_that_joins_again_reports_its_breaks_and_monitor_subscriptions() {
 }
 
 #[test]
-fn a_break_that_ends_while_its_host_joins_again_waits_for_the_delay_of_the_input() {
+fn a_receiver_withholds_unverified_input_whose_publisher_has_missed_a_break() {
     let mut network = start_network();
-    send_change(&mut network, ALL_HOSTS, json!([{"op": "start_break"}]));
-    expire_host(&mut network);
-    send_change(&mut network, &[], json!([{"op": "end_break"}]));
-    let (version, timestamp) = (network.manifest.version, network.get_timestamp());
-    admit_host(&mut network, 2, version, timestamp);
-    network.hosts[0].core.set_local_readers(true);
-    for (interval_ms, expected) in [(1_000, Bus::Monitor), (100, Bus::Program)] {
-        network.advance_time(interval_ms);
-        publish_frame(&mut network, "voice", CaptureTime::Bounded, 0).unwrap();
-        network.advance_time(1);
-        let buses = network.hosts[0].events.drain(..).filter_map(|event| match event {
-            HostEvent::FramePublished(frame) => Some(frame.bus),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(buses), [expected], "interval_ms={interval_ms}");
-    }
+    send_change(&mut network, &[1], json!([{"op": "start_break"}]));
+    send_change(&mut network, &[1], json!([{"op": "end_break"}]));
+    assert_eq!(count_monitor_frames(&mut network, "voice", CaptureTime::Unverified, 0), [0, 30, 0]);
 }

@@ -6,9 +6,10 @@ use trackmesh_host_core::{CaptureTime, FrameAnnotations, PublishError};
 use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
-use trackmesh_protocol::ids::{EditId, Incarnation};
+use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
 use trackmesh_protocol::layout::Region;
-use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::manifest::{Manifest, Track, TrackKind};
+use trackmesh_protocol::off_air::OffAirRecord;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::time::SessionTimestamp;
 
@@ -289,8 +290,13 @@ fn a_new_process_withholds_what_a_removed_track_may_have_hidden() {
         network.advance_time(5_000);
         crate::rejoin::expire_host(&mut network);
         let (host, timestamp) = (network.get_host_id(0), network.get_timestamp());
-        let (manifest, hidden_until) = (network.manifest.clone(), [(kind, timestamp)].into());
-        let snapshot = HostSnapshot { manifest, hidden_until, ..HostSnapshot::default() };
+        let (manifest, mut off_air) = (network.manifest.clone(), OffAirRecord::default());
+        let mut previous =
+            Manifest { next_track_id: network.get_track_id(), ..(*manifest).clone() };
+        let (_, removed) = previous.tracks.pop_first().unwrap();
+        previous.tracks.insert(TrackId(99), Track { kind, ..removed });
+        off_air.record_change([&previous, &manifest], timestamp, |_| Some(timestamp));
+        let snapshot = HostSnapshot { manifest, off_air, ..HostSnapshot::default() };
         for message in [
             DirectorMessage::Welcome { host, incarnation: Incarnation(2), timestamp },
             DirectorMessage::Snapshot(snapshot.into()),

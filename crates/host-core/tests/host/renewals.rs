@@ -22,6 +22,7 @@ fn create_renewal(network: &Network) -> Renewal {
         tracks: vec![network.get_track_id()],
         edits: Vec::new(),
         routes: Vec::new(),
+        off_air: Default::default(),
         public_keys: Default::default(),
         start_ids: Vec::new(),
         snapshot: None,

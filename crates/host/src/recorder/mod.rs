@@ -10,8 +10,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trackmesh_protocol::api::{RecordingState, RecordingStatus};
 use trackmesh_protocol::ids::TrackId;
-use trackmesh_protocol::manifest::{Manifest, Track, TrackKind};
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::manifest::Track;
 
 use self::segment_writer::{SegmentWriter, SharedState, WriterOptions, WriterState};
 use crate::handle::{HostError, HostHandle};
@@ -56,8 +55,6 @@ struct Recorder {
     root_directory: PathBuf,
     /// By take and track.
     recordings: BTreeMap<(u64, TrackId), TrackRecording>,
-    /// Until when the input of each track may still hold talkback.
-    talkback_ends: BTreeMap<TrackId, MonotonicTime>,
     status: RecordingStatus,
     writer_threads: TaskTracker,
 }
@@ -71,7 +68,6 @@ async fn run_recorder(
         host,
         root_directory: std::path::absolute(&root_directory).unwrap_or(root_directory),
         recordings: BTreeMap::new(),
-        talkback_ends: BTreeMap::new(),
         status: RecordingStatus::default(),
         writer_threads,
     };
@@ -103,14 +99,13 @@ impl Recorder {
         let take_number = manifest.hosts[&host_id].take_number;
         let mut previous = std::mem::take(&mut self.recordings);
         previous.retain(|_, recording| !recording.task.is_finished());
-        self.talkback_ends.retain(|_, end| self.host.clock.now() < *end);
         let mut status =
             RecordingStatus { directory: self.status.directory.clone(), ..Default::default() };
         if let Some(take_number) = take_number {
             let directory =
                 self.root_directory.join(format!("{}_take-{take_number}", escape_name(&session)));
             for (id, track) in manifest.tracks.iter().filter(|(_, it)| it.publisher == host_id) {
-                if !self.may_hold_talkback(&manifest, *id, track) {
+                if !manifest.is_talkback(track) {
                     let recording = previous.remove(&(take_number, *id));
                     let recording =
                         recording.unwrap_or_else(|| self.start_track(&directory, track));
@@ -129,14 +124,6 @@ impl Recorder {
             self.host.call(|state, _| state.core.set_recording_status(status)).await?;
         }
         Ok(())
-    }
-
-    fn may_hold_talkback(&mut self, manifest: &Manifest, id: TrackId, track: &Track) -> bool {
-        if track.kind == TrackKind::Audio && manifest.is_talkback(track) {
-            let delay = Duration::from_millis(track.input.max_delay_ms) + 2 * REVIEW_INTERVAL;
-            self.talkback_ends.insert(id, self.host.clock.now() + delay);
-        }
-        self.talkback_ends.contains_key(&id)
     }
 
     fn start_track(&self, directory: &Path, track: &Track) -> TrackRecording {

@@ -33,6 +33,8 @@ pub(super) struct Draft<'a> {
     pub entry_counter: Option<EntryCounter>,
     /// Must be flushed at the end of the change.
     pub pending_removals: Removals<'a>,
+    /// See [`Manifest::apply_with_rules`].
+    pub standby_ends_talkback: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -49,6 +51,7 @@ impl<'a> Draft<'a> {
             scene_entry_count: None,
             entry_counter: None,
             pending_removals: Removals::default(),
+            standby_ends_talkback: false,
         }
     }
 

@@ -34,23 +34,29 @@ impl Manifest {
         operations: &[Operation],
         min_version: u64,
     ) -> Result<Manifest, ChangeError> {
-        match min_version.saturating_sub(1) {
-            version if version > self.version => {
-                Self { version, ..self.clone() }.apply_operations(operations)
-            }
-            _ => self.apply_operations(operations),
-        }
+        self.apply_with_rules(operations, min_version, false)
     }
 
     /// Returns the next version. Each operation sees the effects of those before it.
-    ///
-    /// Hosts and replays of old logs call this for saved changes, so it must never refuse or alter
-    /// what an earlier release accepted. Stricter rules belong to the director.
     pub fn apply_operations(&self, operations: &[Operation]) -> Result<Manifest, ChangeError> {
+        self.apply_with_min_version(operations, 0)
+    }
+
+    /// Replays of old logs call this for saved changes, so it must never refuse or alter what an
+    /// earlier release accepted. Stricter rules belong to the director. In those releases,
+    /// `standby_ends_talkback` held: a scene's standby entry replaced a monitor subscription of audio.
+    pub fn apply_with_rules(
+        &self,
+        operations: &[Operation],
+        min_version: u64,
+        standby_ends_talkback: bool,
+    ) -> Result<Manifest, ChangeError> {
         if !(1..=MAX_OPERATIONS_PER_CHANGE).contains(&operations.len()) {
             return Err(ChangeError::OperationCount(operations.len()));
         }
         let mut draft = Draft::new(self);
+        draft.manifest.version = draft.manifest.version.max(min_version);
+        draft.standby_ends_talkback = standby_ends_talkback;
         for (index, operation) in operations.iter().enumerate() {
             draft
                 .apply_operation(operation)

@@ -10,7 +10,7 @@ use super::entry_counter::EntryCounter;
 use crate::ids::{HostId, TrackId};
 use crate::layout::{Layout, Slot};
 use crate::limits::{CANVAS_PIXEL_RANGE, MAX_LABEL_BYTES, MAX_SLOTS_PER_LAYOUT};
-use crate::manifest::{Manifest, Scene, SceneHost, TrackKind};
+use crate::manifest::{Bus, Manifest, Scene, SceneHost, TrackKind};
 use crate::validation::{
     InvalidValue, validate_color, validate_name, validate_range, validate_region,
 };
@@ -81,7 +81,14 @@ impl<'a> Draft<'a> {
             for subscription in &scene_host.subscriptions {
                 let track = self.resolve_track("track", &subscription.track)?;
                 let bus = subscription.bus.unwrap_or_default();
-                self.upsert_subscription(host, track, subscription, bus);
+                let descriptor = &self.manifest.tracks[&track];
+                let keeps_talkback = subscription.standby
+                    && !self.standby_ends_talkback
+                    && descriptor.kind == TrackKind::Audio
+                    && descriptor.find_stated_bus(host) == Some(Bus::Monitor);
+                if !keeps_talkback {
+                    self.upsert_subscription(host, track, subscription, bus);
+                }
                 scene_tracks.insert(track);
             }
             for id in previous_tracks.iter().filter(|id| !scene_tracks.contains(id)) {

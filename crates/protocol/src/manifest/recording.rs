@@ -1,6 +1,6 @@
 //! Which tracks an isolated recording may contain.
 
-use super::{Bus, HostRole, Manifest, Track};
+use super::{Bus, Manifest, Track, TrackKind};
 
 impl Manifest {
     /// Returns false for a track that no broadcast uses, such as the crew's microphone.
@@ -9,9 +9,12 @@ impl Manifest {
             || self.hosts.get(&track.publisher).is_some_and(|host| !host.layout.slots.is_empty())
     }
 
-    /// Returns whether performers hear `track` in their headphones, and no broadcast uses it.
+    /// Returns whether performers hear `track` in their headphones, and no subscriber airs it.
     pub fn is_talkback(&self, track: &Track) -> bool {
-        let mut listeners = track.subscriptions.keys().filter_map(|id| self.hosts.get(id));
-        !self.is_part_of_show(track) && listeners.any(|host| host.role == HostRole::Performer)
+        let mut active = track.subscriptions.values().filter(|it| !it.standby);
+        let mut monitored = track.subscriptions.iter().filter(|(_, it)| it.bus == Bus::Monitor);
+        track.kind == TrackKind::Audio
+            && active.all(|it| it.bus == Bus::Monitor)
+            && monitored.any(|(id, _)| !self.is_monitor(*id))
     }
 }

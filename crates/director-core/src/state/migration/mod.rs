@@ -64,6 +64,8 @@ pub(crate) enum Quirk {
     NoIncidentLog,
     /// A host of an earlier epoch reports no breaks or monitor subscriptions.
     UnreportedBreaks,
+    /// The state has no `OffAirRecord`, and a scene's standby entry ends talkback.
+    NoOffAirRecord,
     /// An unconfirmed restore exposes only the hosts that had joined in the restored state.
     UnlistedLostSubscribers,
     /// A monitor outlives the token that invited it.
@@ -90,7 +92,7 @@ impl RulesVersion {
             | UndelayedClears
             | UnreportedBreaks
             | UnwitnessedRevocations => Self::V5,
-            UnboundMonitors | UnlistedLostSubscribers => Self::V6,
+            NoOffAirRecord | UnboundMonitors | UnlistedLostSubscribers => Self::V6,
         };
         self <= last_version
     }
@@ -129,6 +131,13 @@ impl DirectorState {
                 for host in session.manifest.clone().hosts.keys() {
                     session.record_unknown_processes(*host);
                 }
+            }
+        }
+        if self.rules_version < RulesVersion::V7 && rules_version >= RulesVersion::V7 {
+            for id in Vec::from_iter(self.sessions.keys().copied()) {
+                let Session { off_air, manifest, updated_at, .. } =
+                    Arc::make_mut(&mut self.sessions[&id]);
+                Arc::make_mut(off_air).record_change([&**manifest; 2], *updated_at, |_| None);
             }
         }
         self.rules_version = self.rules_version.max(rules_version);

@@ -1,0 +1,227 @@
+//! No program or recording gets what was hidden from it at its capture, and all else returns to air.
+
+mod cluster;
+mod show;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde_json::json;
+use trackmesh_director_core::{Action, DirectorState, EditTarget};
+use trackmesh_host_core::CaptureTime;
+use trackmesh_protocol::edit::EditOperation;
+
+use self::cluster::{Fault, HOST_COUNT};
+use self::show::*;
+
+const STEP_COUNT: usize = 30;
+
+fn submit_edit(show: &mut Show, encoder: usize, operation: EditOperation) {
+    let (request, track) = (show.cluster.create_request(), show.get_track_name(encoder));
+    show.record_step(format_args!("{operation:?} of {track}"));
+    let target = EditTarget::NextFrame;
+    let action =
+        Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us: 0 };
+    // The track may be absent.
+    _ = show.cluster.apply_action(action);
+}
+
+fn clear_edits(show: &mut Show, encoder: usize) {
+    for edit in show.list_uncleared_edits(encoder) {
+        submit_edit(show, encoder, EditOperation::Clear { edit_id: edit.id });
+    }
+}
+
+fn end_faults(show: &mut Show) {
+    show.record_step("faults end");
+    show.cluster.hosts.iter_mut().for_each(|host| host.fault = None);
+}
+
+/// Removes the track of `encoder`, and adds it again under either of two names.
+fn replace_track(show: &mut Show, random: &mut ChaCha8Rng, encoder: usize) {
+    let mut operations = vec![json!({"op": "remove_track", "track": show.get_track_name(encoder)})];
+    if random.random_bool(0.5) {
+        show.change_manifest(std::mem::take(&mut operations));
+        show.run_for(*[300, 11_000].choose(random).unwrap());
+    }
+    show.encoders[encoder].track =
+        [["voice", "microphone"], ["camera", "webcam"]][encoder].choose(random).unwrap();
+    operations.extend(show.list_additions(encoder));
+    show.change_manifest(operations);
+}
+
+fn replace_publisher(show: &mut Show) {
+    let replacement = ["remove_host", "add_host"].map(|op| json!({"op": op, "host": "h0"}));
+    let additions = [VOICE, CAMERA, SCREEN].map(|encoder| show.list_additions(encoder));
+    show.change_manifest([&replacement[..], &additions.concat()].concat());
+    // The screen may now be a renamed camera.
+    show.encoders[SCREEN].input = STATED;
+    show.cluster.invite_host(0);
+    show.cluster.restart_host(0);
+}
+
+fn write_backup(show: &Show) -> (DirectorState, [&'static str; 3]) {
+    (show.cluster.state.clone(), show.encoders.each_ref().map(|encoder| encoder.track))
+}
+
+/// The encoders continue on the tracks of `backup`.
+fn restore_backup(show: &mut Show, (state, names): &(DirectorState, [&'static str; 3])) {
+    end_faults(show);
+    show.run_for(1_500);
+    show.record_step("restore");
+    show.cluster.restore_backup(state);
+    show.encoders.iter_mut().zip(names).for_each(|(encoder, name)| encoder.track = name);
+    show.run_for(1_500);
+}
+
+fn change_subscriptions(show: &mut Show, random: &mut ChaCha8Rng) {
+    let track = show.get_track_name(VOICE);
+    let operations = (1..HOST_COUNT).flat_map(|index| {
+        let bus = ["program", "monitor"].choose(random).unwrap();
+        let mut subscription = show.build_subscription(VOICE, index, bus);
+        subscription["standby"] = random.random_bool(0.2).into();
+        let removal = json!({"op": "unsubscribe", "host": format!("h{index}"), "track": track});
+        [subscription].into_iter().chain(random.random_bool(0.3).then_some(removal))
+    });
+    show.change_manifest(Vec::from_iter(operations));
+}
+
+fn run_random_show(seed: u64) {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    let inputs = [0; 2].map(|_| *[STATED, BOUNDED, LATE, UNVERIFIED].choose(random).unwrap());
+    let show = &mut Show::new(inputs[VOICE], inputs[CAMERA]);
+    show.record_step(format_args!("seed={seed}"));
+    let mut backup = write_backup(show);
+    for _ in 0..STEP_COUNT {
+        let (encoder, index) = (random.random_range(0..2), random.random_range(0..HOST_COUNT));
+        match random.random_range(0..20) {
+            0..2 => {
+                submit_edit(show, encoder, [EditOperation::Mute, EditOperation::Blank][encoder])
+            }
+            2..4 => clear_edits(show, encoder),
+            4 => _ = show.change_manifest(json!([{"op": "start_break"}])),
+            5..7 => _ = show.change_manifest(json!([{"op": "end_break"}])),
+            7..11 => change_subscriptions(show, random),
+            11..13 => replace_track(show, random, encoder),
+            13 => {
+                show.record_step(format_args!("h{index} restarts"));
+                show.cluster.restart_host(index);
+            }
+            14 => {
+                let fault = *[Fault::Pause, Fault::Isolation].choose(random).unwrap();
+                show.record_step(format_args!("{fault:?} of h{index}"));
+                show.cluster.hosts[index].fault = Some(fault);
+            }
+            15..17 => end_faults(show),
+            17 => backup = write_backup(show),
+            18 => restore_backup(show, &backup),
+            _ if random.random_bool(0.5) => {
+                replace_publisher(show);
+                backup = write_backup(show);
+            }
+            // A host that misses this long gets a snapshot.
+            _ => show.run_for(21_000),
+        }
+        show.run_for(*[30, 330, 1_030, 2_530].choose(random).unwrap());
+    }
+
+    end_faults(show);
+    show.run_for(3_000);
+    for encoder in [VOICE, CAMERA] {
+        clear_edits(show, encoder);
+        let mut operations = show.list_additions(encoder);
+        operations[0] = json!({"op": "end_break"});
+        assert!(show.change_manifest(operations));
+        // The crew confirms an unverified encoder.
+        if inputs[encoder].capture_time == CaptureTime::Unverified {
+            show.encoders[encoder].input.capture_time = CaptureTime::Bounded;
+            show.encoders[encoder].input.lateness_ms = UNVERIFIED.delay_ms - BOUNDED.delay_ms;
+        }
+    }
+    show.run_for(13_000);
+    show.cluster.stop_director();
+    for encoder in [VOICE, CAMERA, SCREEN] {
+        assert_eq!(show.count_aired_frames(encoder), [10; _], "{encoder}: {:#?}", show.log);
+    }
+}
+
+/// `HIDDEN_CONTENT_SEEDS=FIRST..END` selects other seeds.
+#[test]
+fn random_changes_and_faults_air_nothing_that_was_hidden() {
+    let seeds = std::env::var("HIDDEN_CONTENT_SEEDS").unwrap_or("0..100".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    (first.parse().unwrap()..end.parse().unwrap()).for_each(run_random_show);
+}
+
+#[test]
+fn a_renewal_tells_a_publisher_the_bus_of_a_subscriber_that_was_cut_off_too() {
+    for (bus, expected_count) in [("monitor", 0), ("program", 10)] {
+        let mut show = Show::new(STATED, STATED);
+        let track = show.get_track_name(VOICE);
+        show.change_manifest(json!([{"op": "unsubscribe", "host": "h1", "track": track}]));
+        show.run_for(3_000);
+        show.cluster.hosts[0].fault = Some(Fault::Isolation);
+        show.run_for(3_000);
+        show.cluster.hosts[1].fault = Some(Fault::Isolation);
+        show.change_manifest([show.build_subscription(VOICE, 1, bus)]);
+        show.run_for(2_000);
+        show.cluster.stop_director();
+        end_faults(&mut show);
+        show.run_for(5_000);
+        assert_eq!(show.count_aired_frames(VOICE), [10, expected_count, 10, 10], "bus={bus}");
+    }
+}
+
+#[test]
+fn a_return_from_the_monitor_bus_withholds_an_unverified_voice_from_no_other_audience() {
+    let mut show = Show::new(UNVERIFIED, STATED);
+    for bus in ["monitor", "program"] {
+        show.change_manifest([show.build_subscription(VOICE, 1, bus)]);
+        show.run_for(6_000);
+    }
+    assert_eq!(show.count_aired_frames(VOICE), [10, 0, 10, 10]);
+}
+
+#[test]
+fn a_recording_has_the_frames_that_air_after_talkback() {
+    let mut show = Show::new(STATED, STATED);
+    // The first frame after talkback may repeat the last one of it.
+    for (bus, expected) in [("monitor", [10, 0, 0, 0]), ("program", [10, 9, 9, 9])] {
+        show.run_for(50);
+        show.change_manifest([1, 2].map(|index| show.build_subscription(VOICE, index, bus)));
+        assert_eq!(show.count_aired_frames(VOICE), expected, "bus={bus}");
+        show.run_for(50);
+    }
+}
+
+#[test]
+fn a_track_that_was_removed_under_an_edit_returns_hidden_from_a_restore() {
+    for (is_cleared, expected_count) in [(false, 0), (true, 10)] {
+        let show = &mut Show::new(STATED, STATED);
+        let backup = write_backup(show);
+        submit_edit(show, CAMERA, EditOperation::Blank);
+        show.run_for(1_000);
+        if is_cleared {
+            clear_edits(show, CAMERA);
+            show.run_for(3_000);
+        }
+        show.change_manifest([json!({"op": "remove_track", "track": "h0/camera"})]);
+        restore_backup(show, &backup);
+        show.run_for(5_000);
+        assert_eq!(show.count_aired_frames(CAMERA), [expected_count; _], "{is_cleared}");
+    }
+}
+
+#[test]
+fn a_break_that_ends_while_its_host_joins_again_waits_for_the_delay_of_the_input() {
+    let mut show = Show::new(BOUNDED, STATED);
+    let backup = show.cluster.state.clone();
+    show.change_manifest([json!({"op": "start_break"})]);
+    show.run_for(4_000);
+    show.cluster.restore_backup(&backup);
+    show.change_manifest([json!({"op": "end_break"})]);
+    show.run_for(1_900);
+    assert_eq!(show.count_aired_frames(VOICE), [0; _]);
+    show.run_for(500);
+    assert_eq!(show.count_aired_frames(VOICE), [10; _]);
+}
