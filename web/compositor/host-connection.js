@@ -1,5 +1,5 @@
 /** @import { HostListener } from "./messages.js" */
-import { HostSocket } from "./host-socket.js";
+import { HANDSHAKE_TIMEOUT_MS, HostSocket } from "./host-socket.js";
 
 const RETRY_INTERVAL_MS = 100;
 const REQUEST_TIMEOUT_MS = 1000;
@@ -7,8 +7,6 @@ const REQUEST_TIMEOUT_MS = 1000;
 const OUTAGE_REPORT_DELAY_MS = 2000;
 /** The host sends its clock every 250 ms, so this much silence means a hang of at least 1 s. */
 const SILENCE_TIMEOUT_MS = 1300;
-/** Covers the 5 s by which Chromium may delay a handshake. */
-const HANDSHAKE_TIMEOUT_MS = 12_000;
 const SILENCE_TIMER_INTERVAL_MS = 100;
 
 /**

@@ -1,5 +1,8 @@
 /** @import { SocketAddress } from "./messages.js" */
 
+/** Covers the 5 s by which Chromium may delay a handshake. */
+export const HANDSHAKE_TIMEOUT_MS = 12_000;
+
 /**
  * A WebSocket to the host. Browsers log the URL of a failed connection, and OBS copies that into
  * its own log, so the token travels as a subprotocol.
@@ -30,7 +33,9 @@ export class HostSocket {
       socket.binaryType = "arraybuffer";
       socket.onmessage = ({ data }) => onMessage(data);
       socket.onclose = () => this.#isClosed || onDisconnected();
+      const timer = setTimeout(() => socket.close(), HANDSHAKE_TIMEOUT_MS);
       await new Promise((resolve) => (socket.onopen = socket.onerror = resolve));
+      clearTimeout(timer);
     });
   }
 

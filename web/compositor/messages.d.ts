@@ -66,6 +66,11 @@ export interface View {
   height: number;
   crop: Region | null;
   chromaKey: ChromaKey | null;
+  /**
+   * The crew's preview draws edits without margins. Its pixels are larger than the source's, so a
+   * margin would hide from the crew what a broadcast shows.
+   */
+  isPreview?: boolean;
 }
 
 /** One frame as rendered for one slot. `bitmap` is null if the slot must be empty. */

@@ -8,7 +8,11 @@ import { loadSetting, saveSetting } from "./settings.js";
 /** Plays the monitor mix, with a level and a volume for each voice. */
 export class HeadphonesPanel {
   element;
+  /** Whether the mix is stopped, because a source could capture it. */
+  isSuppressed = false;
   #mix;
+  /** @type {Composition | undefined} */
+  #composition;
   #outputMenu = createElement("select");
   #voices = createElement("ul", { className: "voices" });
   #emptyNote = createLabel("p", "noVoices", { className: "help" });
@@ -39,9 +43,17 @@ export class HeadphonesPanel {
     if (outputId) this.#setOutput(outputId);
   }
 
+  /** @param {boolean} isSuppressed */
+  setSuppressed(isSuppressed) {
+    if (isSuppressed === this.isSuppressed) return;
+    this.isSuppressed = isSuppressed;
+    this.applyComposition(this.#composition);
+  }
+
   /** @param {Composition | undefined} composition */
   applyComposition(composition) {
-    this.#mix.applyComposition(composition);
+    this.#composition = composition;
+    this.#mix.applyComposition(this.isSuppressed ? undefined : composition);
     /** @type {(subscriptions: Composition["subscriptions"] | undefined, isPrivate: boolean) => {track: string, isPrivate: boolean}[]} */
     const listVoices = (subscriptions, isPrivate) =>
       (subscriptions ?? [])

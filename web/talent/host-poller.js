@@ -31,13 +31,13 @@ export async function pollHost(token, { onSnapshot, onOutage }) {
  * @returns {Promise<HostSnapshot>}
  */
 async function fetchSnapshot(token, previous) {
-  const [status, connections] = await Promise.all(
-    ["/v1/status", "/v1/media"].map((path) => fetchFromHost(token, path)),
+  const [status, connections, pageState] = await Promise.all(
+    ["/v1/status", "/v1/media", "/v1/page"].map((path) => fetchFromHost(token, path)),
   );
   if (!status.name) throw new HostApiError({ code: "not_joined", detail: "name is null" });
   const isCurrent =
-    previous?.status.session === status.session &&
+    previous?.pageState.invitation_id === pageState.invitation_id &&
     previous?.manifest.version === status.manifest_version;
   const manifest = isCurrent ? previous?.manifest : await fetchFromHost(token, "/v1/manifest");
-  return { status, manifest, connections };
+  return { status, manifest, connections, pageState };
 }

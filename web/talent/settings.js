@@ -21,18 +21,32 @@ export function saveSetting(name, value, storage = localStorage) {
   storage.setItem(KEY_PREFIX + name, JSON.stringify(value));
 }
 
+const [navigation] = performance.getEntriesByType("navigation");
+const IS_RELOAD = /** @type {PerformanceNavigationTiming} */ (navigation).type === "reload";
+
 /**
- * Records for this tab and for the others that this one is on air, or with null that none is.
+ * Identifies this tab across its reloads. A duplicated or restored tab has another ID. The source
+ * of randomness also exists on an insecure origin, where the page must still show its message.
  *
- * @param {import("./host-api.js").Contact | null} contact
+ * @type {string}
  */
-export function saveAirContact(contact) {
-  for (const storage of [sessionStorage, localStorage]) saveSetting("onAir", contact, storage);
+export const PAGE_ID =
+  (IS_RELOAD && loadSetting("pageId", sessionStorage)) ||
+  String(crypto.getRandomValues(new BigUint64Array(1))[0]);
+saveSetting("pageId", PAGE_ID, sessionStorage);
+
+/**
+ * Tells the other tabs that this one is on air, or that none is.
+ *
+ * @param {boolean} isOnAir
+ */
+export function saveAirOwner(isOnAir) {
+  saveSetting("airOwner", isOnAir ? PAGE_ID : null);
 }
 
 /** Returns which tab ran last, if it was on air. */
 export function findAirOwner() {
-  const [own, latest] = [sessionStorage, localStorage].map((it) => loadSetting("onAir", it));
-  if (!latest) return null;
-  return own?.unixTimeMs === latest.unixTimeMs ? "this_tab" : "other_tab";
+  const pageId = loadSetting("airOwner");
+  if (!pageId) return null;
+  return pageId === PAGE_ID ? "this_tab" : "other_tab";
 }

@@ -80,9 +80,9 @@ export class SourceCard {
    * Returns the tally that it shows.
    *
    * @param {Show} show
-   * @param {{isOnAir: boolean, devices: MediaDeviceInfo[], hasDisplayAudio: boolean}} page
+   * @param {{isOnAir: boolean, devices: MediaDeviceInfo[], hasDisplayAudio: boolean, mayBeCaptured: boolean}} page
    */
-  render(show, { isOnAir, devices, hasDisplayAudio }) {
+  render(show, { isOnAir, devices, hasDisplayAudio, mayBeCaptured }) {
     const { media, settings, track, status } = this.source;
     const tally = describeTally(this.source, show, isOnAir);
     this.element.dataset.tone = tally.tone;
@@ -94,7 +94,7 @@ export class SourceCard {
     renderNotices(this.#notices, listSourceNotices(this.source, show));
     if (track.kind === "video") {
       setLabel(this.#hideButton, settings.isHidden ? "show" : "hide");
-      this.#renderPicture(show);
+      this.#renderPicture(show, mayBeCaptured);
     } else {
       setLabel(this.#hideButton, settings.isHidden ? "unmute" : "mute");
       this.#meter.hidden = !media;
@@ -105,17 +105,24 @@ export class SourceCard {
     return tally;
   }
 
-  /** @param {Show} show */
-  #renderPicture(show) {
+  /**
+   * @param {Show} show
+   * @param {boolean} mayBeCaptured Whether a window or screen that is on air may hold this page.
+   */
+  #renderPicture(show, mayBeCaptured) {
     const { media, settings } = this.source;
     if (this.#video.srcObject !== media) this.#video.srcObject = media;
     const { videoWidth, videoHeight } = this.#video;
     this.#picture.style.setProperty("--aspect-ratio", String(videoWidth / videoHeight || 16 / 9));
     this.#picture.hidden = !media;
-    this.#cover.hidden = !media || !(settings.isHidden || isRemovedByCrew(this.source, show));
     const regions = listOperations(this.source, show).filter(
       (operation) => operation.type === "mask" || operation.type === "crop",
     );
+    const isRemoved = settings.isHidden || isRemovedByCrew(this.source, show);
+    const isOpaque = mayBeCaptured && (isRemoved || regions.length > 0);
+    this.#cover.hidden = !media || !(isRemoved || isOpaque);
+    this.#cover.classList.toggle("opaque", isOpaque);
+    setLabel(this.#cover, isOpaque ? "coverOpaque" : "coverHidden");
     renderList(this.#regions, regions, (operation) => {
       const element = createElement("div", { className: operation.type });
       positionElement(element, operation);

@@ -117,6 +117,7 @@ export function listSourceNotices(source, show) {
     ["error", status.state === "encoder_failed" && `${text.encoderFailed} (${status.detail})`],
     ["error", status.state === "refused" && `${text.refused} (${status.detail})`],
     ["warning", status.state === "publishing" && status.isCongested && text.congested],
+    ["warning", status.state === "publishing" && status.isOverBitrate && text.tooDetailed],
     ["warning", hasOther && isOverBitrate && text.overBitrate(track.bitrate_bps / 1000)],
     ["warning", hasOther && text.otherEncoder],
     ["warning", types.has("blank") && text.crewBlank],

@@ -1,15 +1,22 @@
 /** @import { PublisherStatus } from "./capture/messages.js" */
-/** @import { Track } from "./types.js" */
+/** @import { Track, TrackRecord } from "./types.js" */
+import { sleep } from "../common/sleep.js";
 import { openCamera, openDisplay, openMicrophone } from "./capture/devices.js";
 import { TrackPublisher } from "./capture/publisher.js";
-import { loadSetting, saveSetting } from "./settings.js";
+import { fetchFromHost } from "./host-api.js";
+import { TrackRecordClient } from "./record-client.js";
+import { PAGE_ID, loadSetting, saveSetting } from "./settings.js";
 
 /** The choices that are no device ID. For audio, `DISPLAY` is the sound of a shared window. */
 export const [NO_DEVICE, ANY_DEVICE, DISPLAY] = ["", ":any", ":display"];
 const INACTIVE_STATES = ["off", "no_signal", "replaced", "expired"];
+/** A browser restarts a capture service that has crashed, without a `devicechange` event. */
+const REOPEN_INTERVAL_MS = 1000;
+const MAX_REOPEN_COUNT = 10;
 
 /**
  * @typedef {object} SourceOwner
+ * @property {() => import("./host-api.js").Contact} getContact
  * @property {() => MediaStreamTrack | undefined} findDisplayAudio
  * @property {(source: Source) => void} onDeviceChange
  * @property {() => void} onExpired
@@ -17,14 +24,14 @@ const INACTIVE_STATES = ["off", "no_signal", "replaced", "expired"];
 
 /** One of the host's tracks: the device that the talent chose for it, and its own mute or blank. */
 export class Source {
-  /** @type {{choice: string, cancelsEcho: boolean, isHidden: boolean}} */
+  /** @type {{choice: string, label?: string, cancelsEcho: boolean, isHidden: boolean}} */
   settings = { choice: NO_DEVICE, cancelsEcho: true, isHidden: false };
   /** @type {MediaStream | null} A shared window's stream may also have its sound. */
   media = null;
   /** @type {"denied" | "missing" | "busy" | "unshared" | "replaced" | null} */
   fault = null;
   /** @type {PublisherStatus} */
-  status = { state: "off", detail: null, isCongested: false, peak: 0 };
+  status = { state: "off", detail: null, isCongested: false, isOverBitrate: false, peak: 0 };
   /** The value of `performance.now()` when `media` last changed. */
   openedAtMs = 0;
   /** The value of `performance.now()` when this page last sent the track, or tried to. */
@@ -34,52 +41,85 @@ export class Source {
   name;
   #owner;
   #publisher;
+  #record;
   #isOnAir = false;
+  /** Whether the track was last owned or claimed by this page. */
+  #hasTrack = true;
   #openCount = 0;
   /** @type {MediaStreamTrack | undefined} The track of which `media` has a clone. */
   #displayAudio;
 
   /**
    * @param {string} token
-   * @param {import("./host-api.js").Contact} contact
    * @param {Track} track
    * @param {SourceOwner} owner
    */
-  constructor(token, contact, track, owner) {
+  constructor(token, track, owner) {
     this.track = track;
     this.#owner = owner;
     this.name = track.track.slice(track.track.indexOf("/") + 1);
     Object.assign(this.settings, loadSetting(this.#settingName));
     const settings = {
       token,
-      contact,
+      pageId: PAGE_ID,
       trackName: this.name,
       kind: track.kind,
       bitrateBps: track.bitrate_bps,
     };
-    this.#publisher = new TrackPublisher(settings, (status) => this.#handleStatus(status));
+    this.#publisher = new TrackPublisher(
+      settings,
+      (status) => this.#handleStatus(status),
+      owner.getContact,
+    );
+    const path = `/v1/page/${encodeURIComponent(this.name)}`;
+    this.#record = new TrackRecordClient(
+      PAGE_ID,
+      (change) => fetchFromHost(token, path, change),
+      () => this.#followRecord(),
+    );
   }
 
   get #settingName() {
     return `source.${this.track.kind}.${this.name}`;
   }
 
-  /** @param {Track} track */
-  updateTrack(track) {
+  /**
+   * @param {Track} track
+   * @param {TrackRecord | undefined} record
+   */
+  updateTrack(track, record) {
+    this.#record.applyRecord(record);
     if (track.bitrate_bps !== this.track.bitrate_bps) this.#publisher.setBitrate(track.bitrate_bps);
     this.track = track;
   }
 
-  /** @param {boolean} isOnAir */
+  /** @param {boolean} isOnAir Only the talent's click may set it to true. */
   setOnAir(isOnAir) {
     this.#isOnAir = isOnAir;
-    this.#sendMode();
+    if (!isOnAir) this.#record.cancelClaim();
+    else if (this.settings.choice !== NO_DEVICE && this.fault !== "unshared") this.#claimTrack();
+    this.#followRecord();
+  }
+
+  /**
+   * Goes on air without a click, and so takes the track from no other page.
+   *
+   * @param {boolean} wasOnAir False for a track that the crew has added since the talent's click.
+   * Its device starts hidden, although the page remembers it from another show.
+   */
+  resumeOnAir(wasOnAir) {
+    this.#isOnAir = true;
+    if (this.settings.choice !== NO_DEVICE && !(wasOnAir && this.#hasTrack))
+      this.#saveSettings({ isHidden: true });
+    this.#followRecord();
   }
 
   /** @param {boolean} isHidden */
   setHidden(isHidden) {
     this.settings.isHidden = isHidden;
-    this.#sendMode();
+    this.#record.setHidden(isHidden);
+    if (!isHidden && !this.#hasTrack) this.#claimTrack();
+    this.#followRecord();
     saveSetting(this.#settingName, this.settings);
   }
 
@@ -97,9 +137,8 @@ export class Source {
   async chooseDevice(choice) {
     if (this.track.kind === "video" && choice === DISPLAY) return this.#shareDisplay();
     this.#closeDevice();
-    this.#saveSettings({ choice });
-    this.#hideNewPicture();
-    await this.#openDevice();
+    this.#saveChoice(choice);
+    await this.#openDevice({ isChosen: true });
   }
 
   /** Opens the chosen device if it is not open. A browser shares a window only after a click. */
@@ -121,10 +160,30 @@ export class Source {
   close() {
     this.#closeDevice();
     this.#publisher.close();
+    this.#record.close();
   }
 
-  #sendMode() {
-    this.#publisher.setMode(!this.#isOnAir ? "off" : this.settings.isHidden ? "hidden" : "live");
+  #claimTrack() {
+    if (!this.#isOnAir) return;
+    if (this.settings.isHidden && !this.#record.isHidden) this.#record.setHidden(true);
+    this.#record.claimTrack();
+  }
+
+  /** A Mute or Hide on any device applies here. Only a click on this page undoes it here. */
+  #followRecord() {
+    const { isHidden, ownership } = this.#record;
+    const isReplaced = this.#isOnAir && this.#hasTrack && ownership === "foreign";
+    this.#hasTrack = ownership !== "foreign";
+    const mode = isHidden || this.settings.isHidden ? "hidden" : "live";
+    this.#publisher.setMode(this.#isOnAir && ownership === "owned" ? mode : "off");
+    if (isHidden && !this.settings.isHidden) this.#saveSettings({ isHidden });
+    if (isReplaced && this.settings.choice !== NO_DEVICE) this.#handleReplacement();
+  }
+
+  #handleReplacement() {
+    this.#closeDevice();
+    this.#saveSettings({ choice: NO_DEVICE });
+    this.fault = "replaced";
   }
 
   /** @param {Partial<Source["settings"]>} settings */
@@ -132,8 +191,12 @@ export class Source {
     saveSetting(this.#settingName, Object.assign(this.settings, settings));
   }
 
-  #hideNewPicture() {
-    if (this.track.kind === "video" && this.#isOnAir) this.setHidden(true);
+  /** @param {string} choice */
+  #saveChoice(choice) {
+    this.#saveSettings({ choice, label: undefined });
+    if (this.track.kind === "video" && this.#isOnAir && choice !== NO_DEVICE) this.setHidden(true);
+    if (choice !== NO_DEVICE) this.#claimTrack();
+    this.#followRecord();
   }
 
   /** The previous device stays open while the browser's dialog is, and if it is cancelled. */
@@ -145,15 +208,15 @@ export class Source {
     if (!media) return;
     if (openCount !== this.#openCount) return stopMedia(media);
     this.#closeDevice();
-    this.#saveSettings({ choice: DISPLAY });
-    this.#hideNewPicture();
+    this.#saveChoice(DISPLAY);
     this.#attachMedia(media);
   }
 
-  async #openDevice() {
+  /** Unless the device `isChosen` by this click, another one than the last starts hidden. */
+  async #openDevice({ isChosen = false } = {}) {
     this.#closeDevice();
     const openCount = this.#openCount;
-    const { choice, cancelsEcho } = this.settings;
+    const { choice, label, cancelsEcho } = this.settings;
     if (choice === NO_DEVICE) return;
     if (choice === DISPLAY) {
       const track = (this.#displayAudio = this.#owner.findDisplayAudio());
@@ -167,7 +230,9 @@ export class Source {
         ? openCamera({ deviceId, bitrateBps: this.track.bitrate_bps })
         : openMicrophone({ deviceId, cancelsEcho }));
       if (openCount !== this.#openCount) return track.stop();
-      this.#saveSettings({ choice: track.getSettings().deviceId });
+      const isKnown = choice !== ANY_DEVICE && track.label === (label ?? track.label);
+      if (!isChosen && !isKnown) this.setHidden(true);
+      this.#saveSettings({ choice: track.getSettings().deviceId, label: track.label });
       this.#attachMedia(new MediaStream([track]));
     } catch (error) {
       if (openCount !== this.#openCount) return;
@@ -184,9 +249,21 @@ export class Source {
     track.onended = () => {
       this.#closeDevice();
       this.fault = this.settings.choice === DISPLAY ? "unshared" : "missing";
+      this.#reopenDevice();
     };
     this.#publisher.setSource(track);
     this.#owner.onDeviceChange(this);
+  }
+
+  /** Ends when anything else opens or closes the device. */
+  async #reopenDevice() {
+    for (let count = 0; count < MAX_REOPEN_COUNT; count++) {
+      const openCount = this.#openCount;
+      await sleep(REOPEN_INTERVAL_MS);
+      if (openCount !== this.#openCount || (this.fault !== "missing" && this.fault !== "busy"))
+        return;
+      await this.#openDevice();
+    }
   }
 
   #closeDevice() {
@@ -205,11 +282,7 @@ export class Source {
     this.status = status;
     if (!INACTIVE_STATES.includes(status.state)) this.activeAtMs = performance.now();
     if (hasChanged && status.state === "expired") this.#owner.onExpired();
-    if (hasChanged && status.state === "replaced") {
-      this.#closeDevice();
-      this.#saveSettings({ choice: NO_DEVICE });
-      this.fault = "replaced";
-    }
+    if (hasChanged && status.state === "replaced") this.#handleReplacement();
   }
 }
 

@@ -2,16 +2,17 @@
 import { createElement } from "../common/dom.js";
 import { watchHost } from "../compositor/host-connection.js";
 import { IS_GUEST, createBroadcastPanel } from "./broadcast.js";
+import { mayCaptureOwnSound } from "./capture/devices.js";
 import { canCaptureInBackground } from "./capture/frame-source.js";
 import { renderNotices } from "./elements.js";
 import { HeadphonesPanel } from "./headphones.js";
 import { canResume, createContact } from "./host-api.js";
 import { createLabel, createLanguageButton, setLabel, setText, text } from "./language.js";
 import { listRecordingNotices } from "./recording.js";
-import { findAirOwner, loadSetting, saveAirContact } from "./settings.js";
+import { findAirOwner, loadSetting, saveAirOwner, saveSetting } from "./settings.js";
 import { SourceCard } from "./source-card.js";
 import { describePageTally } from "./source-state.js";
-import { Source } from "./source.js";
+import { DISPLAY, Source } from "./source.js";
 import { reachesDirector } from "./tally.js";
 
 const RENDER_INTERVAL_MS = 100;
@@ -29,7 +30,9 @@ export class Studio {
   #outage = null;
   #isOnAir = false;
   #hasExpired = false;
-  /** @type {Map<string, SourceCard>} By session, kind and track. */
+  /** Of the latest snapshot. */
+  #contact;
+  /** @type {Map<string, SourceCard>} By invitation, kind and track. */
   #cards = new Map();
   /** @type {MediaDeviceInfo[]} */
   #devices = [];
@@ -54,6 +57,7 @@ export class Studio {
   constructor(token, snapshot) {
     this.#token = token;
     this.#show = { ...snapshot, composition: undefined, edits: new Map() };
+    this.#contact = createContact(snapshot.pageState);
     this.#headphones = new HeadphonesPanel(token);
     this.#airButton.onclick = () => this.setOnAir(this.#airButton.ariaPressed !== "true");
     const identity = createElement("div", { className: "identity" }, this.#title, this.#subtitle);
@@ -72,8 +76,10 @@ export class Studio {
         this.#headphones.element,
       ),
     );
-    this.#updateSources();
-    this.setOnAir(wasOnAirBeforeReload(snapshot));
+    const resumedKeys = loadResumedKeys(this.#contact);
+    this.#isOnAir = resumedKeys !== null;
+    saveAirOwner(this.#isOnAir);
+    this.#updateSources(resumedKeys ?? []);
     this.#followComposition();
     this.#listDevices();
     if (IS_GUEST) keepScreenOn();
@@ -91,19 +97,17 @@ export class Studio {
   setOnAir(isOnAir) {
     [this.#isOnAir, this.#hasExpired] = [isOnAir, false];
     for (const source of this.#listSources()) source.setOnAir(isOnAir);
-    saveAirContact(isOnAir ? createContact(this.#show.status) : null);
+    saveAirOwner(isOnAir);
+    this.#saveAirState();
   }
 
   /** @param {HostSnapshot} snapshot */
   applySnapshot(snapshot) {
     Object.assign(this.#show, snapshot);
     this.#outage = null;
-    if (this.#isOnAir) {
-      const contact = createContact(snapshot.status);
-      const isResumable = canResume(loadSetting("onAir", sessionStorage), contact);
-      if (isResumable) saveAirContact(contact);
-      else this.#handleExpiry();
-    }
+    const contact = createContact(snapshot.pageState);
+    if (this.#isOnAir && !canResume(this.#contact, contact)) this.#handleExpiry();
+    this.#contact = contact;
     const { links } = snapshot.status;
     const peers = links.filter(({ reachable }) => !reachable).map(({ peer }) => peer);
     this.#unreachableSinceMs = new Map(
@@ -123,6 +127,11 @@ export class Studio {
     this.#show.status.tracks_with_source = [];
   }
 
+  #saveAirState() {
+    const state = { contact: this.#contact, keys: [...this.#cards.keys()] };
+    saveSetting("airState", this.#isOnAir ? state : null, sessionStorage);
+  }
+
   #handleExpiry() {
     this.setOnAir(false);
     this.#hasExpired = true;
@@ -134,7 +143,8 @@ export class Studio {
       this.#show.composition = composition;
       this.#headphones.applyComposition(composition);
     };
-    await this.#headphones.start();
+    // The tally must not wait for the sound.
+    this.#headphones.start();
     await watchHost(this.#token, {
       onMessage: (message) => message.type === "composition" && applyComposition(message),
       onEdits: ({ track, edits }) => this.#show.edits.set(track, edits),
@@ -155,17 +165,36 @@ export class Studio {
     return [...this.#cards.values()].map(({ source }) => source);
   }
 
-  #findDisplayAudio() {
+  #findDisplayWithAudio() {
     const pictures = this.#listSources().filter(({ track }) => track.kind === "video");
-    return pictures.flatMap(({ media }) => media?.getAudioTracks() ?? []).at(0);
+    return pictures.find(({ media }) => media?.getAudioTracks().length)?.media ?? null;
   }
 
-  /** Keeps one card for each of this host's tracks, video first. */
-  #updateSources() {
-    const { manifest, status } = this.#show;
+  #findDisplayAudio() {
+    return this.#findDisplayWithAudio()?.getAudioTracks()[0];
+  }
+
+  /** Keeps the talkback and the other voices out of a shared window's sound. */
+  #updateHeadphones() {
+    const usesDisplayAudio = this.#listSources().some(
+      ({ track, media, settings }) =>
+        track.kind === "audio" && media && settings.choice === DISPLAY,
+    );
+    this.#headphones.setSuppressed(
+      usesDisplayAudio && mayCaptureOwnSound(this.#findDisplayWithAudio()),
+    );
+  }
+
+  /**
+   * Keeps one card for each of this host's tracks, video first.
+   *
+   * @param {string[]} resumedKeys The cards that were on air before a reload.
+   */
+  #updateSources(resumedKeys = []) {
+    const { manifest, status, pageState } = this.#show;
     const ownTracks = manifest.tracks.filter(({ track }) => track.startsWith(`${status.name}/`));
     const tracks = new Map(
-      ownTracks.map((track) => [`${status.session}/${track.kind}/${track.track}`, track]),
+      ownTracks.map((track) => [`${pageState.invitation_id}/${track.kind}/${track.track}`, track]),
     );
     for (const [key, { source, element }] of this.#cards) {
       if (tracks.has(key)) continue;
@@ -174,10 +203,13 @@ export class Studio {
       element.remove();
     }
     for (const [key, track] of tracks) {
-      const card = this.#cards.get(key);
-      if (card) card.source.updateTrack(track);
-      else this.#addCard(key, track);
+      const isNew = !this.#cards.has(key);
+      const { source } = this.#cards.get(key) ?? this.#addCard(key, track);
+      source.updateTrack(track, pageState.tracks[source.name]);
+      if (isNew && this.#isOnAir) source.resumeOnAir(resumedKeys.includes(key));
+      if (isNew) source.restoreDevice();
     }
+    this.#saveAirState();
   }
 
   /**
@@ -185,11 +217,13 @@ export class Studio {
    * @param {Track} track
    */
   #addCard(key, track) {
-    const source = new Source(this.#token, createContact(this.#show.status), track, {
+    const source = new Source(this.#token, track, {
+      getContact: () => this.#contact,
       findDisplayAudio: () => this.#findDisplayAudio(),
       onDeviceChange: () => {
         this.#listDevices();
         if (track.kind === "video") this.#listSources().forEach((it) => it.updateDisplayAudio());
+        this.#updateHeadphones();
       },
       onExpired: () => this.#isOnAir && this.#handleExpiry(),
     });
@@ -197,10 +231,7 @@ export class Studio {
     this.#cards.set(key, card);
     const firstAudioCard = this.#sources.querySelector(".audio");
     this.#sources.insertBefore(card.element, track.kind === "video" ? firstAudioCard : null);
-    // The crew must not put a device on air by adding a track whose name the page remembers.
-    if (this.#isOnAir && source.settings.choice) source.setHidden(true);
-    source.setOnAir(this.#isOnAir);
-    source.restoreDevice();
+    return card;
   }
 
   #render() {
@@ -209,6 +240,7 @@ export class Studio {
       isOnAir: this.#isOnAir,
       devices: this.#devices,
       hasDisplayAudio: this.#findDisplayAudio() !== undefined,
+      mayBeCaptured: this.#isOnAir && this.#listSources().some(mayCaptureThisPage),
     };
     const tones = [...this.#cards.values()].map((card) => card.render(this.#show, page).tone);
     const tally = describePageTally(tones, this.#isOnAir, this.#outage !== null);
@@ -247,6 +279,7 @@ export class Studio {
     const listedPeers = peers.slice(0, MAX_LISTED_PEER_COUNT);
     const warnings = [
       this.#hasExpired && text.expired,
+      this.#headphones.isSuppressed && text.headphonesOff,
       !canCaptureInBackground() && text.keepInFront,
       this.#cards.size === 0 && text.noTracks,
       unreachable.includes(null) && text.noDirector,
@@ -264,13 +297,23 @@ function keepScreenOn() {
 }
 
 /**
- * A tab that is new, duplicated or restored starts off air, as does one after which another has run.
+ * A shared tab is never this one, but a window or a screen may hold it.
  *
- * @param {HostSnapshot} snapshot
+ * @param {Source} source
  */
-function wasOnAirBeforeReload({ status }) {
-  const [entry] = performance.getEntriesByType("navigation");
-  const contact = loadSetting("onAir", sessionStorage);
-  const isReload = /** @type {PerformanceNavigationTiming} */ (entry).type === "reload";
-  return isReload && findAirOwner() === "this_tab" && canResume(contact, createContact(status));
+function mayCaptureThisPage({ media, settings }) {
+  const surface = media?.getVideoTracks()[0]?.getSettings().displaySurface;
+  return !settings.isHidden && surface !== undefined && surface !== "browser";
+}
+
+/**
+ * Returns the cards that were on air before a reload, or null if the page starts off air: in a tab
+ * that is new, duplicated or restored, or after which another has run.
+ *
+ * @param {import("./host-api.js").Contact} contact
+ * @returns {string[] | null}
+ */
+function loadResumedKeys(contact) {
+  const state = findAirOwner() === "this_tab" && loadSetting("airState", sessionStorage);
+  return state && canResume(state.contact, contact) ? state.keys : null;
 }

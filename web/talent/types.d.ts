@@ -37,7 +37,24 @@ export interface MediaConnection {
   streams: { track: string | null }[];
 }
 
+/** What the host records about one track for the pages on all of the talent's devices. */
+export interface TrackRecord {
+  version: number;
+  /** The ID of the page that may publish the track. */
+  owner: string | null;
+  is_hidden: boolean;
+}
+
+/** The reply of `/v1/page`. */
+export interface PageState {
+  invitation_id: string;
+  timestamp_us: number;
+  /** By track name, without the host prefix. */
+  tracks: Record<string, TrackRecord | undefined>;
+}
+
 export interface HostSnapshot {
+  pageState: PageState;
   status: HostStatus;
   manifest: Manifest;
   connections: MediaConnection[];

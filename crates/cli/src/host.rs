@@ -3,18 +3,19 @@
 mod check;
 mod key_file;
 pub mod page;
+mod token_file;
 #[cfg(windows)]
 mod windows_timers;
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use trackmesh_host::KnownReplicas;
-use trackmesh_host::api::{AccessPolicy, serve_api, serve_api_during_start};
+use trackmesh_host::api::{AccessPolicy, PageStore, serve_api, serve_api_during_start};
 use trackmesh_host::network::{find_default_listen_address, measure_uplink_limit};
 use trackmesh_host::{
     ClockSkew, Host, HostOptions, IngestAddress, IngestListener, InstanceLock, RecorderTask,
@@ -29,8 +30,7 @@ use trackmesh_support::{
 use url::Url;
 
 use key_file::KeyFile;
-
-const TOKEN_FILE_NAME: &str = "trackmesh-host.token";
+use token_file::select_token_file;
 
 #[derive(Subcommand)]
 enum HostCommand {
@@ -80,8 +80,8 @@ pub struct HostArguments {
     /// TCP address of the local API
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
     api_listen: SocketAddr,
-    /// The local API's token, created if missing [default: trackmesh-host.token; with --open-page,
-    /// in the user's data directory]
+    /// The local API's token, created if missing [default: trackmesh-host.token, or another name if
+    /// another host created that; with --open-page, in the user's data directory]
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
     /// Open this host's page in the browser; if the host already runs with this option, do only that
@@ -140,8 +140,10 @@ async fn serve_host(
     let key_file = KeyFile::open(arguments.key_file, &invitation)?;
     let token_file = match arguments.api_token_file {
         Some(path) => path,
-        None if arguments.open_page => key_file::create_data_directory()?.join(TOKEN_FILE_NAME),
-        None => TOKEN_FILE_NAME.into(),
+        None if arguments.open_page => {
+            select_token_file(&key_file::create_data_directory()?, &invitation)?
+        }
+        None => select_token_file(Path::new(""), &invitation)?,
     };
     let token = load_or_create_secret(&token_file)?;
     let (listener, _page_lock) = if arguments.open_page {
@@ -175,6 +177,7 @@ async fn serve_host(
             }
         }
     };
+    let page_store = PageStore::open(key_file.path.with_added_extension("page-state"), &invitation);
     let options = HostOptions {
         invitation,
         private_key: key_file.key.clone(),
@@ -205,7 +208,7 @@ async fn serve_host(
     let recorder = RecorderTask::start(host.handle().clone(), recording_directory);
     let api_url = format!("http://{}", listener.local_addr()?);
     tracing::info!(api_url, token_file = %token_file.display(), key_file = %key_file.path.display(), "host started");
-    let server = serve_api(listener, host.handle().clone(), policy);
+    let server = serve_api(listener, host.handle().clone(), policy, page_store);
     let result = tokio::select! {
         result = server => result.context("the local API failed"),
         result = host.run_until(shutdown) => result.map_err(|error| key_file.handle_rejection(error)),

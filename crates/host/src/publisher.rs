@@ -239,6 +239,8 @@ pub struct Publisher {
     backlog: Option<SocketBacklog>,
     /// That of the encoder, such as `whip`. Empty for other sources.
     protocol: String,
+    /// Whether the source keeps sending while its picture stands still.
+    repeats_pictures: bool,
 }
 
 impl Publisher {
@@ -276,6 +278,7 @@ impl Publisher {
             }),
             silence: Mutex::new((!protocol.is_empty()).then(SilenceDetector::default)),
             backlog: None,
+            repeats_pictures: false,
             protocol,
         })
     }
@@ -297,6 +300,16 @@ impl Publisher {
     /// See [`FrameAnnotations::is_opaque`].
     pub fn declare_opaque_payloads(&mut self) {
         self.annotations.get_mut().is_opaque = true;
+    }
+
+    /// Declares that a pause of the source is a fault, and no still picture.
+    pub(crate) fn declare_repeated_pictures(&mut self) {
+        self.repeats_pictures = true;
+    }
+
+    /// Sets by how much the capture of the next frames may precede their timestamps.
+    pub(crate) fn set_timestamp_error(&mut self, error: Duration) {
+        self.annotations.get_mut().added_delay = error;
     }
 
     /// Lets the host omit silent audio frames, as it does those of an encoder.
@@ -359,6 +372,7 @@ impl Publisher {
         }
         let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());
         let may_pause = self.protocol.is_empty()
+            && !self.repeats_pictures
             && metadata.keyframe
             && !annotations.is_opaque
             && is_annex_b(&payload);

@@ -1,8 +1,10 @@
 /** @import { Selection } from "../selection.js" */
-import { TAKE_TIMEOUT_MS, listOutgoingTracks } from "../take.js";
+import { listOutgoingTracks } from "../take.js";
 
 /** The last samples of an unsubscribed track were captured up to this long before the take. */
 const TRANSIT_US = 100_000;
+/** The longest wait for a new voice, which needs no keyframe. */
+const VOICE_TIMEOUT_US = 1_000_000;
 
 /**
  * Decides which voices are in the mix. At a take, the previous ones play on until each new voice
@@ -47,7 +49,7 @@ export class MixSelector {
   advanceTime(playoutUs, isLayoutPending) {
     const isVoicePending = [...this.#takesUs].some(
       ([track, takeUs]) =>
-        playoutUs < Math.min(this.startsUs.get(track) ?? Infinity, takeUs + TAKE_TIMEOUT_MS * 1000),
+        playoutUs < Math.min(this.startsUs.get(track) ?? Infinity, takeUs + VOICE_TIMEOUT_US),
     );
     this.isPending = isLayoutPending || isVoicePending;
     if (!this.isPending) {

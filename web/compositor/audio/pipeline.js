@@ -3,6 +3,7 @@ import { NO_RECEPTION } from "../frame-receiver.js";
 
 const SAMPLE_RATE = 48_000;
 const WORKER_RESTART_DELAY_MS = 250;
+const RESUME_INTERVAL_MS = 500;
 
 /**
  * A decoding worker and a mixing worklet. Samples pass between them without touching this thread.
@@ -17,6 +18,7 @@ export class AudioPipeline {
   #mixer;
   #reception = NO_RECEPTION;
   #directory;
+  #latencyHint;
   #listener;
 
   /**
@@ -32,10 +34,26 @@ export class AudioPipeline {
     this.#directory = directory;
     this.#listener = listener;
     addEventListener("click", () => this.context.resume());
+    this.#latencyHint = latencyHint;
+    // Chromium suspends a context when its output fails, and nobody clicks a Browser Source.
+    // Before the page may play sound, an attempt neither succeeds nor ends.
+    let isResuming = false;
+    setInterval(async () => {
+      if (isResuming || this.context.state !== "suspended") return;
+      isResuming = true;
+      await this.context.resume().catch(console.warn);
+      isResuming = false;
+    }, RESUME_INTERVAL_MS);
   }
 
+  /** Retries until the mixer has loaded. */
   async start() {
-    await this.context.audioWorklet.addModule(new URL("mixer-worklet.js", this.#directory));
+    const isLoaded = await this.#loadMixer(this.context);
+    if (isLoaded) this.#startMixer();
+    else await this.restart(this.#latencyHint);
+  }
+
+  #startMixer() {
     this.#mixer = new AudioWorkletNode(this.context, "mixer", {
       numberOfInputs: 0,
       outputChannelCount: [2],
@@ -55,7 +73,7 @@ export class AudioPipeline {
     const options = { sampleRate: SAMPLE_RATE, latencyHint, sinkId: previous.sinkId };
     this.context = await this.#loadContext(options);
     this.#mixer?.port.close();
-    await this.start();
+    this.#startMixer();
     await previous.close();
   }
 
@@ -78,14 +96,23 @@ export class AudioPipeline {
   async #loadContext(options) {
     for (;;) {
       const context = new AudioContext(options);
-      try {
-        await context.audioWorklet.addModule(new URL("mixer-worklet.js", this.#directory));
-        return context;
-      } catch {
-        await context.close();
-        await new Promise((resolve) => setTimeout(resolve, WORKER_RESTART_DELAY_MS));
-      }
+      if (await this.#loadMixer(context)) return context;
+      await context.close();
+      await new Promise((resolve) => setTimeout(resolve, WORKER_RESTART_DELAY_MS));
     }
+  }
+
+  /**
+   * Returns whether the module has loaded. A context never repeats a request that has failed.
+   *
+   * @param {AudioContext} context
+   */
+  #loadMixer(context) {
+    const url = new URL("mixer-worklet.js", this.#directory);
+    return context.audioWorklet.addModule(url).then(
+      () => true,
+      () => false,
+    );
   }
 
   #startWorker() {

@@ -38,8 +38,8 @@ export class Renderer {
    * @param {boolean} isLoaded Whether `converter` has loaded `image`.
    */
   renderFrame(image, edits, converter, isLoaded) {
-    const { chromaKey } = this.view;
-    const cropEdits = listRegions(edits, "crop");
+    const { chromaKey, isPreview } = this.view;
+    const cropEdits = isPreview ? [] : listRegions(edits, "crop");
     const visible = this.findVisibleRegion(edits);
     if (!visible) return null;
 
@@ -82,16 +82,20 @@ export class Renderer {
   }
 
   /**
-   * Fills whole pixels with black, so that no edge pixel is translucent.
+   * Fills whole pixels with black, so that no edge pixel is translucent. A preview omits the pixels
+   * that the mask covers only in part, which the publisher has darkened by that part.
    *
    * @param {Region} mask In pixels of the canvas.
    */
   #drawMask({ x, y, width, height }) {
-    const [left, top] = [x, y].map((edge) => Math.floor(edge) - MASK_MARGIN_PIXELS);
-    const [right, bottom] = [x + width, y + height].map(
-      (edge) => Math.ceil(edge) + MASK_MARGIN_PIXELS,
+    const { isPreview } = this.view;
+    const [left, top] = [x, y].map((edge) =>
+      isPreview ? Math.ceil(edge) : Math.floor(edge) - MASK_MARGIN_PIXELS,
     );
-    this.#context.fillRect(left, top, right - left, bottom - top);
+    const [right, bottom] = [x + width, y + height].map((edge) =>
+      isPreview ? Math.floor(edge) : Math.ceil(edge) + MASK_MARGIN_PIXELS,
+    );
+    if (right > left && bottom > top) this.#context.fillRect(left, top, right - left, bottom - top);
   }
 }
 

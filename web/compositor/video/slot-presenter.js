@@ -12,7 +12,7 @@ let nextViewId = 0;
 /** Shows the pictures of one slot when they are due. A changed slot gets a new presenter. */
 export class SlotPresenter {
   viewId = nextViewId++;
-  /** @type {{ region: Region, aspectRatio: number } | null} Of the picture on screen, if any. */
+  /** @type {{ region: Region, width: number, height: number } | null} Of the picture on screen, if any. */
   geometry = null;
   #isEmpty = true;
   #canvas = createElement("canvas");
@@ -97,7 +97,7 @@ export class SlotPresenter {
   #showBitmap(bitmap, region) {
     if (!bitmap && this.#isEmpty) return;
     if (this.#isEmpty !== !bitmap) this.#label.hidden = this.#isEmpty = !bitmap;
-    this.geometry = bitmap && region && { region, aspectRatio: bitmap.width / bitmap.height };
+    this.geometry = bitmap && region && { region, width: bitmap.width, height: bitmap.height };
     // `object-fit` takes the aspect ratio from these attributes, not from the bitmap.
     if (bitmap) resizeCanvas(this.#canvas, bitmap);
     this.#context.transferFromImageBitmap(bitmap);

@@ -14,6 +14,8 @@ import { describeMissingPicture } from "./tiles.js";
 const MAX_PICTURE_SIZE = 1280;
 /** A shorter drag is a click. */
 const MIN_DRAG_PIXELS = 4;
+/** A preview blurs an object's edge, so that it seems to end this many of its pixels earlier. */
+const BLUR_PIXELS = 0.75;
 
 /**
  * @param {import("../session.js").Session} session
@@ -64,9 +66,10 @@ export function createMaskEditor(session, player, track, handleClose) {
       const distance = Math.hypot(move.clientX - press.clientX, move.clientY - press.clientY);
       if (!preview.geometry || distance < MIN_DRAG_PIXELS) return;
       const end = findSourcePoint(move, preview.geometry.region);
-      const [width, height] = [Math.abs(end.x - start.x), Math.abs(end.y - start.y)];
-      const [x, y] = [Math.min(start.x, end.x), Math.min(start.y, end.y)];
-      mask = width > 0 && height > 0 ? { x, y, width, height } : undefined;
+      const { region, width: columnCount, height: rowCount } = preview.geometry;
+      const [x, width] = widenRange(start.x, end.x, region.width / columnCount);
+      const [y, height] = widenRange(start.y, end.y, region.height / rowCount);
+      mask = start.x !== end.x && start.y !== end.y ? { x, y, width, height } : undefined;
     };
   };
 
@@ -75,7 +78,7 @@ export function createMaskEditor(session, player, track, handleClose) {
     const { geometry } = preview;
     outline.hidden = !mask || !geometry;
     if (!geometry) return;
-    surface.style.setProperty("--aspect-ratio", String(geometry.aspectRatio));
+    surface.style.setProperty("--aspect-ratio", String(geometry.width / geometry.height));
     const { x, y, width, height } = geometry.region;
     if (!mask) return;
     positionElement(outline, {
@@ -135,4 +138,16 @@ export function createMaskEditor(session, player, track, handleClose) {
       element.remove();
     },
   };
+}
+
+/**
+ * Returns the start and length of the range between two points, with the preview's blur around it.
+ *
+ * @param {number} first
+ * @param {number} second
+ * @param {number} pixelSize Of the preview. All values are fractions of the source.
+ */
+function widenRange(first, second, pixelSize) {
+  const start = Math.max(0, Math.min(first, second) - BLUR_PIXELS * pixelSize);
+  return [start, Math.min(1, Math.max(first, second) + BLUR_PIXELS * pixelSize) - start];
 }

@@ -37,7 +37,7 @@ export class Preview extends SlotPresenter {
   }
 
   getView() {
-    return { ...super.getView(), width: this.#maxSize, height: this.#maxSize };
+    return { ...super.getView(), width: this.#maxSize, height: this.#maxSize, isPreview: true };
   }
 }
 

@@ -1,4 +1,5 @@
 /** @import { ConnectionState, PublisherSettings } from "./messages.js" */
+/** @import { PageState } from "../types.js" */
 import { sleep } from "../../common/sleep.js";
 import { HostSocket } from "../../compositor/host-socket.js";
 import { canResume, createContact, fetchFromHost } from "../host-api.js";
@@ -32,18 +33,17 @@ export class PublishConnection {
   /** @type {{timestampUs: number, sentAtMs: number}[]} The frames without a receipt. */
   #pendingFrames = [];
   /** @type {import("../host-api.js").Contact | null} */
-  #contact;
+  #contact = null;
   #lastTimestampUs = -Infinity;
   #refusedSinceMs = Infinity;
 
   /**
    * @param {PublisherSettings} settings
-   * @param {{onClosed(): void, onKeyframeRequest(): void}} listener
+   * @param {{onClosed(): void, onKeyframeRequest(): void, isLive(): boolean}} listener
    */
   constructor(settings, listener) {
     this.#settings = settings;
     this.#listener = listener;
-    this.#contact = settings.contact ?? null;
     this.#followHost();
   }
 
@@ -68,24 +68,32 @@ export class PublishConnection {
     if (this.state === "replaced") this.state = "off";
   }
 
-  /** Records the talent's decision to go on air, after which an earlier outage does not count. */
-  clearExpiry() {
-    this.#contact &&= createContact(this.#contact);
+  /**
+   * Records the talent's decision to go on air, after which an earlier outage does not count.
+   *
+   * @param {import("../host-api.js").Contact | null} contact What the page displayed.
+   */
+  clearExpiry(contact) {
+    this.#contact = contact;
     if (this.state === "expired") this.state = "off";
   }
 
   /**
    * @param {EncodedVideoChunk | EncodedAudioChunk} chunk
    * @param {number} capturedAtMs
+   * @param {number} errorMs By how much the capture may precede `capturedAtMs`.
    */
-  sendChunk(chunk, capturedAtMs) {
-    const timestampUs = Math.max(
-      this.#clock.convertToSessionUs(capturedAtMs),
-      this.#lastTimestampUs + MIN_TIMESTAMP_STEP_US,
-    );
+  sendChunk(chunk, capturedAtMs, errorMs) {
+    const capturedAtUs = this.#clock.convertToSessionUs(capturedAtMs);
+    const timestampUs = Math.max(capturedAtUs, this.#lastTimestampUs + MIN_TIMESTAMP_STEP_US);
+    const errorUs = timestampUs - capturedAtUs + Math.ceil((errorMs + this.#clock.errorMs) * 1000);
     this.#lastTimestampUs = timestampUs;
     const metadata = new TextEncoder().encode(
-      JSON.stringify({ keyframe: chunk.type === "key", timestamp_us: timestampUs }),
+      JSON.stringify({
+        keyframe: chunk.type === "key",
+        timestamp_us: timestampUs,
+        timestamp_error_us: errorUs,
+      }),
     );
     const message = new Uint8Array(LENGTH_PREFIX_BYTES + metadata.length + chunk.byteLength);
     new DataView(message.buffer).setUint32(0, metadata.length);
@@ -99,23 +107,26 @@ export class PublishConnection {
   async #followHost() {
     for (let sampleCount = 0; ;) {
       if (this.backlogMs > RECEIPT_TIMEOUT_MS) this.#closeSocket("connecting");
-      if (!(await this.#sampleClock())) {
+      const pageState = await this.#fetchPageState();
+      if (!pageState) {
         sampleCount = 0;
         await sleep(RETRY_INTERVAL_MS);
       } else if (++sampleCount >= MIN_CLOCK_SAMPLE_COUNT) {
-        if (!this.#socket) await this.#connect();
-        else if (this.#contact) this.#checkContact(createContact(this.#contact));
+        if (!this.#socket) this.#connect(pageState);
         await sleep(CLOCK_INTERVAL_MS);
       }
     }
   }
 
-  /** Returns whether the host answered. */
-  async #sampleClock() {
+  /** Returns null if the host does not answer. */
+  async #fetchPageState() {
     const sentAtMs = performance.now();
-    const reply = await fetchFromHost(this.#settings.token, "/v1/clock").catch(() => null);
-    if (reply) this.#clock.addSample(reply.timestamp_us, sentAtMs, performance.now());
-    return reply !== null;
+    /** @type {PageState | null} */
+    const reply = await fetchFromHost(this.#settings.token, "/v1/page").catch(() => null);
+    if (!reply) return null;
+    this.#clock.addSample(reply.timestamp_us, sentAtMs, performance.now());
+    this.#checkContact(createContact(reply));
+    return reply;
   }
 
   #isActive() {
@@ -128,13 +139,13 @@ export class PublishConnection {
     else this.#closeSocket("expired");
   }
 
-  async #connect() {
-    const { token, trackName } = this.#settings;
-    const status = await fetchFromHost(token, "/v1/status").catch(() => null);
-    if (!status?.name) return;
-    this.#checkContact(createContact(status));
-    if (!this.#isActive()) return;
-    const path = `/v1/publish/${encodeURIComponent(trackName)}?feedback=true&receipts=true&omit_silence=true`;
+  /** @param {PageState} pageState */
+  #connect({ tracks }) {
+    const { token, trackName, pageId } = this.#settings;
+    // The page has yet to learn of a Mute or Hide on another device, or to save its own Show.
+    if (!this.#isActive() || (tracks[trackName]?.is_hidden && this.#listener.isLive())) return;
+    const query = `feedback=true&receipts=true&omit_silence=true${pageId ? `&page=${pageId}` : ""}`;
+    const path = `/v1/publish/${encodeURIComponent(trackName)}?${query}`;
     this.#socket = new HostSocket(
       { path, token },
       (text) => this.#handleMessage(JSON.parse(String(text))),
@@ -162,6 +173,7 @@ export class PublishConnection {
     } else if (message.type === "error") {
       this.error = message.detail;
       if (message.code === "publisher_replaced") this.#closeSocket("replaced");
+      else if (message.code === "idle_timeout") this.#closeSocket("connecting");
     } else {
       this.#pendingFrames = this.#pendingFrames.filter(
         ({ timestampUs }) => timestampUs > message.timestamp_us,

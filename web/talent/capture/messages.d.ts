@@ -2,6 +2,7 @@
 // `performance.now()`.
 
 import type { TrackKind } from "../../common/protocol.js";
+import type { Contact } from "../host-api.js";
 
 export interface PublisherSettings {
   token: string;
@@ -9,8 +10,8 @@ export interface PublisherSettings {
   trackName: string;
   kind: TrackKind;
   bitrateBps: number;
-  /** The only session and host to publish to. By default, the first that answers. */
-  contact?: import("../host-api.js").Contact;
+  /** With it, the host refuses the connection once another page has claimed the track. */
+  pageId?: string;
 }
 
 /** `hidden` publishes black or silence, and `off` leaves the track to other encoders. */
@@ -25,6 +26,8 @@ export interface PublisherStatus {
   detail: string | null;
   /** Whether a backlog on the way to the host has halved the video bitrate. */
   isCongested: boolean;
+  /** Whether most pictures are skipped because the encoder exceeds the track's bitrate. */
+  isOverBitrate: boolean;
   /** The greatest sample magnitude since the previous status, also while hidden. */
   peak: number;
 }
@@ -45,7 +48,8 @@ export interface CaptureSource {
 export type CaptureRequest =
   | { type: "open"; settings: PublisherSettings }
   | { type: "source"; source: CaptureSource | null }
-  | { type: "mode"; mode: PublisherMode }
+  /** `contact` names the only show to publish to. By default, the first that answers. */
+  | { type: "mode"; mode: PublisherMode; contact?: Contact }
   | { type: "bitrate"; bitrateBps: number };
 
 /** The output of an encoder. */
@@ -61,6 +65,9 @@ declare global {
   }
   interface MediaStreamTrack {
     readonly stats?: { deliveredFrames: number; minimumLatency?: number };
+  }
+  interface MediaTrackSettings {
+    restrictOwnAudio?: boolean;
   }
   interface VideoFrame {
     readonly rotation?: number;

@@ -1,5 +1,6 @@
 /** @import { CaptureSource, EncoderSink, PublisherMode, PublisherSettings, PublisherStatus, RawFrame } from "./messages.js" */
 import { OpusEncoder, copyChannels } from "./audio-encoder.js";
+import { BitrateLimiter } from "./bitrate-limiter.js";
 import { CaptureClock } from "./capture-clock.js";
 import { PublishConnection } from "./connection.js";
 import { receiveFrames } from "./frame-source.js";
@@ -10,8 +11,12 @@ import { H264Encoder } from "./video-encoder.js";
 const SIGNAL_TIMEOUT_MS = 2000;
 /** A track that ends sends black for this long, so that no subscriber holds its last picture. */
 const CLOSE_DELAY_MS = 1000;
-/** A display that has sent no frame for this long still showed its last picture that long ago. */
-const STILL_PICTURE_AGE_MS = 150;
+/** The last picture of a display is repeated once it has sent no frame for this long. */
+const REPEAT_DELAY_MS = 250;
+/** How long a frame may have waited if it arrives before the capture clock is calibrated. */
+const MAX_INITIAL_WAIT_MS = 1000;
+/** Exceeds the number of frames that an encoder holds. */
+const MAX_ERROR_ENTRY_COUNT = 128;
 /** Frames are skipped, before they are encoded, while the connection has a greater backlog. */
 const MAX_BACKLOG_MS = { video: 120, audio: 400 };
 /** The page reports congestion at this share of the bitrate or below. */
@@ -23,6 +28,9 @@ export class CapturePipeline {
   #connection;
   #encoder;
   #rateControl = new RateControl();
+  #bitrateLimiter = new BitrateLimiter();
+  /** @type {{capturedAtMs: number, errorMs: number}[]} The frames in the encoder that may be older than stated. */
+  #errors = [];
   /** @type {PublisherMode} */
   #mode = "off";
   /** Only what was captured at or after this time is published. */
@@ -31,6 +39,8 @@ export class CapturePipeline {
   #reader = null;
   /** @type {VideoFrame | null} The latest frame of a display. */
   #stillPicture = null;
+  /** It was not captured before this time. */
+  #stillPictureAtMs = -Infinity;
   #lastFrameAtMs = -Infinity;
   #lastActiveAtMs = -Infinity;
   /** @type {string | null} */
@@ -45,7 +55,11 @@ export class CapturePipeline {
     const sink = {
       onChunk: (chunk, capturedAtMs) => {
         this.#encoderError = null;
-        this.#connection.sendChunk(chunk, capturedAtMs);
+        this.#bitrateLimiter.recordChunk(chunk.byteLength, this.bitrateBps, performance.now());
+        // Timestamps pass through an encoder in whole microseconds.
+        this.#errors = this.#errors.filter((it) => it.capturedAtMs > capturedAtMs - 1);
+        const errorMs = Math.max(0, ...this.#errors.map((it) => it.errorMs));
+        this.#connection.sendChunk(chunk, capturedAtMs, errorMs);
       },
       onError: (error) => (this.#encoderError = error.message),
     };
@@ -54,12 +68,16 @@ export class CapturePipeline {
     this.#connection = new PublishConnection(settings, {
       onClosed: () => encoder.reset(),
       onKeyframeRequest: () => encoder instanceof H264Encoder && encoder.requestKeyframe(),
+      isLive: () => this.#mode === "live",
     });
   }
 
-  /** @param {PublisherMode} mode */
-  setMode(mode) {
-    if (this.#mode === "off" && mode !== "off") this.#connection.clearExpiry();
+  /**
+   * @param {PublisherMode} mode
+   * @param {import("../host-api.js").Contact | null} contact
+   */
+  setMode(mode, contact = null) {
+    if (this.#mode === "off" && mode !== "off") this.#connection.clearExpiry(contact);
     this.#mode = mode;
     this.#liveSinceMs = mode === "live" ? Math.min(this.#liveSinceMs, performance.now()) : Infinity;
     this.handleTick();
@@ -81,8 +99,10 @@ export class CapturePipeline {
     if (hasSignal && this.#mode !== "off") this.#lastActiveAtMs = nowMs;
     this.#connection.setEnabled(nowMs - this.#lastActiveAtMs < CLOSE_DELAY_MS);
     if (!hasSignal || this.#mode !== "live") this.#encodePicture(null, nowMs);
-    else if (this.#stillPicture && nowMs - this.#lastFrameAtMs > STILL_PICTURE_AGE_MS) {
-      this.#encodePicture(this.#stillPicture, nowMs - STILL_PICTURE_AGE_MS);
+    else if (this.#stillPicture && nowMs - this.#lastFrameAtMs > REPEAT_DELAY_MS) {
+      // The browser may be stalled, so the display may have changed since that picture.
+      this.#recordError(nowMs, nowMs - this.#stillPictureAtMs);
+      this.#encodePicture(this.#stillPicture, nowMs);
     }
   }
 
@@ -91,6 +111,7 @@ export class CapturePipeline {
     const status = {
       ...this.#describeState(),
       isCongested: this.#rateControl.share <= CONGESTED_SHARE,
+      isOverBitrate: this.#bitrateLimiter.isSkippingMost,
       peak: this.#peak,
     };
     this.#peak = 0;
@@ -129,10 +150,14 @@ export class CapturePipeline {
       const nowMs = (this.#lastFrameAtMs = performance.now());
       const durationMs = frame instanceof AudioData ? frame.duration / 1000 : 0;
       const capturedAtMs = clock.convertTimestamp(frame.timestamp / 1000, nowMs, durationMs);
+      const earliestMs = (capturedAtMs ?? nowMs - MAX_INITIAL_WAIT_MS) - clock.errorMs;
+      if (capturedAtMs !== null) this.#recordError(capturedAtMs + durationMs, clock.errorMs);
       if (frame instanceof AudioData) {
-        if (capturedAtMs !== null) this.#encodeAudio(frame, capturedAtMs);
+        if (capturedAtMs !== null) this.#encodeAudio(frame, capturedAtMs, earliestMs);
       } else {
-        if (capturedAtMs !== null) this.#encodePicture(frame, capturedAtMs);
+        if (capturedAtMs !== null && earliestMs >= this.#liveSinceMs)
+          this.#encodePicture(frame, capturedAtMs);
+        this.#stillPictureAtMs = earliestMs;
         this.#stillPicture?.close();
         this.#stillPicture = isDisplay ? frame.clone() : null;
       }
@@ -141,12 +166,22 @@ export class CapturePipeline {
   }
 
   /**
+   * @param {number} capturedAtMs
+   * @param {number} errorMs
+   */
+  #recordError(capturedAtMs, errorMs) {
+    if (errorMs > 0)
+      this.#errors = [...this.#errors, { capturedAtMs, errorMs }].slice(-MAX_ERROR_ENTRY_COUNT);
+  }
+
+  /**
    * @param {AudioData} frame
    * @param {number} capturedAtMs
+   * @param {number} earliestMs The earliest possible capture time.
    */
-  #encodeAudio(frame, capturedAtMs) {
+  #encodeAudio(frame, capturedAtMs, earliestMs) {
     const channels = copyChannels(frame);
-    const isHidden = capturedAtMs < this.#liveSinceMs;
+    const isHidden = earliestMs < this.#liveSinceMs;
     // The encoder's filters would turn the first silence into a decaying offset.
     if (isHidden && !this.#wasHidden) this.#encoder.reset();
     this.#wasHidden = isHidden;
@@ -166,10 +201,10 @@ export class CapturePipeline {
    */
   #encodePicture(picture, capturedAtMs) {
     if (!(this.#encoder instanceof H264Encoder) || !this.#connection.isOpen) return;
-    if (picture && capturedAtMs < this.#liveSinceMs) return;
     const hasBacklog = this.#connection.backlogMs > MAX_BACKLOG_MS.video;
     this.#rateControl.recordFrame(performance.now(), hasBacklog);
     if (hasBacklog || this.#encoder.isBusy) return;
+    if (picture && !this.#bitrateLimiter.admitPicture(performance.now())) return;
     this.#encoder.encodePicture(picture, capturedAtMs, this.bitrateBps * this.#rateControl.share);
   }
 }

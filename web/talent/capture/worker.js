@@ -17,7 +17,7 @@ self.onmessage = ({ data: request }) => {
   } else if (request.type === "source") {
     pipeline.setSource(request.source);
   } else if (request.type === "mode") {
-    pipeline.setMode(request.mode);
+    pipeline.setMode(request.mode, request.contact);
   } else {
     pipeline.bitrateBps = request.bitrateBps;
   }

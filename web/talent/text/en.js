@@ -69,6 +69,7 @@ export const ENGLISH = {
   mute: "Mute",
   unmute: "Unmute",
   coverHidden: "Only you can see this",
+  coverOpaque: "Covered, in case your shared window shows this page. Press and hold to look.",
 
   denied:
     "The browser blocks this device. Allow it with the icon left of the address, then try again.",
@@ -81,6 +82,7 @@ export const ENGLISH = {
   refused:
     "This is not reaching the show. Close other programs, or use Chrome. If it lasts, tell the crew.",
   congested: "Your connection or computer is too slow, so the picture quality was lowered.",
+  tooDetailed: "This picture has too much moving detail for its bitrate, so it is less smooth.",
   /** @type {(kbps: number) => string} */
   overBitrate: (kbps) => `The bitrate is too high. Set it to ${kbps} kbps.`,
   otherEncoder:
@@ -94,6 +96,8 @@ export const ENGLISH = {
 
   headphones: "Headphones",
   headphonesHelp: "You hear the others here. These volumes are for you alone.",
+  headphonesOff:
+    "Your headphones are off, because this browser may add them to the sound of the shared window. To hear the others, share a tab instead, or choose another sound.",
   defaultOutput: "Default output",
   startSound: "Turn on sound",
   noVoices: "Nobody to hear yet.",

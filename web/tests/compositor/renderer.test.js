@@ -83,3 +83,31 @@ test("a chroma key sets the opacity from the distance to its color", async (cont
     [0, 255, 0, 0, 0, 140, 0, 0, 0, 110, 0, 123, 0, 90, 0, 255, 9, 8, 200, 255],
   );
 });
+
+test("a preview blackens no pixel outside a mask", async (context) => {
+  const show = await Show.start(context, { publishers: [] });
+  const { page } = await show.openPage("host-02", { media: "audio" });
+  const blackColumns = await page.evaluate(async () => {
+    const { Renderer } = await import("/compositor/video/renderer.js");
+    const options = { format: "RGBA", codedWidth: 20, codedHeight: 2, timestamp: 0 };
+    const image = new VideoFrame(new Uint8Array(20 * 2 * 4).fill(255), options);
+    const edits = [{ operation: { type: "mask", x: 0.425, y: 0, width: 0.15, height: 1 } }];
+    return [true, false].map((isPreview) => {
+      const renderer = new Renderer({
+        width: 20,
+        height: 2,
+        crop: null,
+        chromaKey: null,
+        isPreview,
+      });
+      const context2d = new OffscreenCanvas(20, 2).getContext("2d");
+      context2d.drawImage(renderer.renderFrame(image, edits, null, false), 0, 0);
+      const { data } = context2d.getImageData(0, 0, 20, 1);
+      return [...Array(20).keys()].filter((column) => data[4 * column] === 0);
+    });
+  });
+  assert.deepEqual(blackColumns, [
+    [9, 10],
+    [6, 7, 8, 9, 10, 11, 12, 13],
+  ]);
+});

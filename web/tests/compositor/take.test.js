@@ -168,6 +168,6 @@ test("an outgoing voice ends at the timeout, or at once if it is then unsubscrib
     subscribe(2e6, ["new"], ["old"]);
     assert.deepEqual(listMix(1.65e6), ["old", "new"]);
     if (isUnsubscribed) subscribe(2.01e6, ["new"]);
-    assert.deepEqual(listMix(isUnsubscribed ? 1.66e6 : 4.2e6), ["new"]);
+    assert.deepEqual(listMix(isUnsubscribed ? 1.66e6 : 3e6), ["new"]);
   }
 });

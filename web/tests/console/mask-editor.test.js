@@ -39,10 +39,9 @@ test("a drawn mask covers the source's pixels, of a portrait picture and under a
     await tab.page.locator(".outline").waitFor({ state: "hidden" });
     await waitForColors(viewport, ["blue"]);
     const { id, operation } = (await show.cluster.callSessionApi("edits")).edits.at(-1);
-    // The preview blurs each edge of the box, and a stage that is behind shrinks it to 45x80.
     const edges = listEdges(operation);
     for (const [index, expected] of listEdges(SECRET).entries())
-      assert(Math.abs(edges[index] - expected) < 1.5 / 45, `edges=${edges}`);
+      assert(Math.abs(edges[index] - expected) < 2 / 180, `edges=${edges}`);
     await tab.getButton(`Clear edit ${id}`).click();
   }
 

@@ -1,11 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
+import { BitrateLimiter } from "../../talent/capture/bitrate-limiter.js";
 import { CaptureClock } from "../../talent/capture/capture-clock.js";
+import { TrackPublisher } from "../../talent/capture/publisher.js";
 import { RateControl } from "../../talent/capture/rate-control.js";
 import { SessionClock } from "../../talent/capture/session-clock.js";
 import { canResume } from "../../talent/host-api.js";
 import { countAudience } from "../../talent/tally.js";
+import { Random } from "../partitions/random.js";
 
 test("a frame that waited keeps its capture time, also the first one", () => {
   const [originMs, deviceDelayMs] = [7e6, 40];
@@ -18,13 +21,93 @@ test("a frame that waited keeps its capture time, also the first one", () => {
   assert.equal(Math.round(convert(1033, 3000)), 1033);
 });
 
-test("the session clock prefers short round trips, and follows a step", () => {
+test("timestamps that omit a stall are remapped, and the shift is stated as their error", () => {
+  const clock = new CaptureClock(0);
+  let lagMs;
+  for (let timestampMs = 0; timestampMs < 4000; timestampMs += 33) {
+    const arrivalMs = timestampMs + (timestampMs < 2000 ? 0 : 600);
+    lagMs = arrivalMs - clock.convertTimestamp(timestampMs, arrivalMs, 0);
+  }
+  assert(Math.abs(lagMs) < 1 && Math.abs(clock.errorMs - 600) < 1, `lagMs=${lagMs}`);
+});
+
+test("the session clock keeps its best bounds, and follows a step", () => {
   const clock = new SessionClock();
-  clock.addSample(5_001_000, 0, 2);
-  clock.addSample(5_190_000, 100, 200);
-  assert.equal(clock.convertToSessionUs(1000), 6_000_000);
-  clock.addSample(9_310_000, 300, 320);
-  assert.equal(clock.convertToSessionUs(1000), 10_000_000);
+  const addSample = (sentAtMs, uplinkMs, downlinkMs, offsetMs = 5000) =>
+    clock.addSample(
+      (offsetMs + sentAtMs + uplinkMs) * 1000,
+      sentAtMs,
+      sentAtMs + uplinkMs + downlinkMs,
+    );
+  addSample(0, 1, 1);
+  for (let index = 1; index <= 60; index++) addSample(index * 1000, 490, 10);
+  const earlinessUs = 5_000_000 - clock.convertToSessionUs(0);
+  assert(
+    earlinessUs >= 0 && earlinessUs <= 10_000 && clock.errorMs === 0,
+    `earlinessUs=${earlinessUs}`,
+  );
+  addSample(62_000, 10, 0, 9000);
+  assert.equal(clock.convertToSessionUs(0), 9_000_000);
+});
+
+test("a converted time less its error is never late, however a round trip is split", () => {
+  for (let seed = 1; seed <= 200; seed++) {
+    const draws = new Random(seed);
+    const random = () => draws.drawInteger(0, 1000) / 1000;
+    const [uplinkMs, downlinkMs, drift] = [
+      600 * random() ** 3,
+      600 * random() ** 3,
+      2e-4 * (random() - 0.5),
+    ];
+    const readSessionUs = (localMs) => 1e9 + localMs * (1 + drift) * 1000;
+    const clock = new SessionClock();
+    for (let sentAtMs = 0; sentAtMs < 300_000; sentAtMs += 2000) {
+      const readAtMs = sentAtMs + uplinkMs * (1 + random() / 2);
+      const receivedAtMs = readAtMs + downlinkMs * (1 + random() / 2);
+      clock.addSample(readSessionUs(readAtMs), sentAtMs, receivedAtMs);
+      const earliestUs = clock.convertToSessionUs(receivedAtMs) - clock.errorMs * 1000;
+      assert(earliestUs <= readSessionUs(receivedAtMs) + 100, `seed=${seed}`);
+    }
+  }
+});
+
+test("pictures are skipped to keep the bitrate, and only then", () => {
+  const simulate = (pictureBytes) => {
+    const limiter = new BitrateLimiter();
+    let count = 0;
+    for (let nowMs = 0; nowMs < 10_000; nowMs += 40) {
+      if (!limiter.admitPicture(nowMs)) continue;
+      limiter.recordChunk(pictureBytes, 3e6, nowMs);
+      count += 1;
+    }
+    return [count, limiter.isSkippingMost];
+  };
+  assert.deepEqual(simulate(14_000), [250, false]);
+  assert.deepEqual(simulate(100_000), [39, true]);
+  assert.deepEqual(simulate(4_000_000), [10, true]);
+});
+
+test("a worker that fails to load is replaced, in the mode that the page has by then", (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const workers = [];
+  globalThis.Worker = class {
+    requests = [];
+    constructor() {
+      workers.push(this);
+    }
+    postMessage(request) {
+      this.requests.push(request);
+    }
+    terminate() {}
+  };
+  const publisher = new TrackPublisher({ bitrateBps: 1 }, () => {});
+  publisher.setMode("live");
+  workers[0].onerror();
+  publisher.setMode("hidden");
+  publisher.setBitrate(2);
+  context.mock.timers.tick(1000);
+  const [{ settings }, { mode }] = workers[1].requests;
+  assert.deepEqual([settings.bitrateBps, mode], [2, "hidden"]);
 });
 
 test("the bitrate falls under a backlog, and returns afterwards", () => {
@@ -35,12 +118,13 @@ test("the bitrate falls under a backlog, and returns afterwards", () => {
   assert.equal(control.share, 1);
 });
 
-test("nothing returns to air in another show, under another name or the next day", () => {
-  const previous = { session: "show", name: "ルナ", unixTimeMs: 0 };
-  assert(canResume(previous, { ...previous, unixTimeMs: 60_000 }));
-  for (const change of [{ session: "other" }, { name: "ソラ" }, { unixTimeMs: 86_400_000 }]) {
-    assert(!canResume(previous, { ...previous, ...change }), JSON.stringify(change));
-  }
+test("nothing returns to air under another invitation or the next day, but after a clock step", () => {
+  const previous = { invitationId: "a", sessionTimeMs: 0, unixTimeMs: 0 };
+  const isResumed = (change) => canResume(previous, { ...previous, ...change });
+  assert(isResumed({ sessionTimeMs: 60_000, unixTimeMs: 60_000 }));
+  assert(isResumed({ sessionTimeMs: 400, unixTimeMs: 3_600_000 }));
+  assert(!isResumed({ invitationId: "b" }));
+  assert(!isResumed({ sessionTimeMs: 86_400_000, unixTimeMs: 86_400_000 }));
 });
 
 test("the tally omits standby, absent and monitor-only listeners", () => {

@@ -16,6 +16,7 @@ test("a talent goes on air, sees the tally, and the crew's edits apply exactly",
   await talent.waitForText(/Preview only/, "screen");
   await talent.getCard("music").getByRole("combobox").selectOption("Sound of the shared window");
   await talent.waitForText(/Preview only/, "music");
+  await talent.waitForText(/Your headphones are off/);
   const previewEndUs = await getSessionTimeUs(publisher);
   await talent.goOnAir();
   await session.waitForFrames(["screen", "music"], 5);

@@ -87,7 +87,7 @@ pub fn create_data_directory() -> anyhow::Result<PathBuf> {
 
 /// Equal for all invitations of one host, so that a new one keeps the host's state. The pin tells
 /// replica groups apart. Names may have characters that a file name may not.
-fn derive_file_name(Invitation { director_urls, session, host, .. }: &Invitation) -> String {
+pub fn derive_file_name(Invitation { director_urls, session, host, .. }: &Invitation) -> String {
     let pin = director_urls.iter().find_map(|url| url.split_once('#')).unwrap_or_default().1;
     let hash = Secret([pin, session, host].join("\n")).compute_hash();
     format!("host-{}.key", hex::encode(&hash.0[..8]))

@@ -6,6 +6,7 @@ mod edits;
 mod frames;
 mod media;
 mod metrics;
+mod page;
 mod publish;
 mod state;
 mod whip;
@@ -13,9 +14,9 @@ mod whip;
 use std::io;
 use std::sync::Arc;
 
-use axum::Router;
 use axum::middleware::from_fn_with_state;
 use axum::routing::{get, options};
+use axum::{Extension, Router};
 use socket2::SockRef;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
@@ -28,6 +29,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use access::AccessPolicy;
+pub use page::PageStore;
 
 use crate::handle::{HostError, HostHandle};
 
@@ -45,8 +47,10 @@ pub async fn serve_api(
     listener: TcpListener,
     host: HostHandle,
     policy: AccessPolicy,
+    page_store: PageStore,
 ) -> io::Result<()> {
-    let router = build_router(host, Arc::new(policy), trackmesh_web::create_host_router());
+    let router =
+        build_router(host, Arc::new(policy), page_store, trackmesh_web::create_host_router());
     serve_router(listener, router).await
 }
 
@@ -63,7 +67,7 @@ pub async fn serve_monitor_api(
         .route_layer(from_fn_with_state(policy.clone(), access::require_token))
         .with_state(())
         .merge(trackmesh_web::create_monitor_router());
-    serve_router(listener, build_router(host, policy, console)).await
+    serve_router(listener, build_router(host, policy, PageStore::default(), console)).await
 }
 
 async fn serve_router(listener: TcpListener, router: Router) -> io::Result<()> {
@@ -92,7 +96,12 @@ pub async fn serve_api_during_start<T>(
     Ok(start.await)
 }
 
-fn build_router(host: HostHandle, policy: Arc<AccessPolicy>, pages: Router<HostHandle>) -> Router {
+fn build_router(
+    host: HostHandle,
+    policy: Arc<AccessPolicy>,
+    page_store: PageStore,
+    pages: Router<HostHandle>,
+) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(ApiDescription::openapi())
         .routes(routes!(publish::publish_track))
         .routes(routes!(frames::read_frames))
@@ -111,6 +120,9 @@ fn build_router(host: HostHandle, policy: Arc<AccessPolicy>, pages: Router<HostH
         .routes(routes!(state::get_manifest))
         .routes(routes!(state::watch_events))
         .routes(routes!(metrics::get_metrics))
+        .routes(routes!(page::get_page_state))
+        .routes(routes!(page::change_track_record))
+        .route_layer(Extension(Arc::new(page_store)))
         .route_layer(from_fn_with_state(policy.clone(), access::require_token))
         .route("/v1/whip", options(whip::answer_preflight))
         .route("/v1/whip/{id}", options(whip::answer_preflight))

@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::extract::ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code};
 use axum::response::Response;
@@ -12,18 +14,21 @@ use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use serde::Deserialize;
 use tokio::sync::mpsc;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use trackmesh_host_core::PublishReceipt;
+use trackmesh_media::ingest::TrackTarget;
 use trackmesh_protocol::api::{Problem, PublisherMessage};
-use trackmesh_protocol::frame::{PublishMetadata, decode_frame_message};
+use trackmesh_protocol::frame::{MessageMetadata, PublishMetadata, decode_frame_message};
 use trackmesh_protocol::http::{ApiPath, ApiQuery};
 use trackmesh_protocol::limits::{MAX_FRAME_BYTES, MAX_FRAME_METADATA_BYTES};
+use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::validate_name;
 use trackmesh_support::WarningThrottle;
 use utoipa::{IntoParams, ToSchema};
 
-use super::INVALID_TIMESTAMP_CODE;
-use crate::handle::HostHandle;
+use super::page::SocketGuard;
+use super::{INVALID_TIMESTAMP_CODE, PageStore};
+use crate::handle::{HostError, HostHandle};
 use crate::publisher::Publisher;
 
 const MAX_MESSAGE_BYTES: usize = size_of::<u32>() + MAX_FRAME_METADATA_BYTES + MAX_FRAME_BYTES;
@@ -34,6 +39,8 @@ const REPLY_QUEUE_LENGTH: usize = 64;
 /// has not taken, and then close the connection on a keep-alive timeout.
 const MAX_UNREQUESTED_ERRORS: usize = 8;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A page sends at least one frame a second, so this much silence means that its path has failed.
+const PAGE_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -61,13 +68,32 @@ pub struct PublishQuery {
     /// Whether the host may omit the Opus or AAC frames that hold only silence or background noise.
     #[serde(default)]
     omit_silence: bool,
+    /// The ID of the host's page that publishes; see `/v1/page`. Its connection is refused if it has
+    /// lost the track, and closed after 3 s without a message.
+    page: Option<String>,
 }
 
-/// The messages that an encoder has requested.
+/// The metadata of a frame message.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+struct FrameHeader {
+    keyframe: bool,
+    /// Capture time; the current session time if absent.
+    timestamp_us: Option<SessionTimestamp>,
+    /// By how much the capture may precede `timestamp_us`.
+    timestamp_error_us: u64,
+}
+
+impl MessageMetadata for FrameHeader {
+    const MAX_BYTES: usize = PublishMetadata::MAX_BYTES;
+}
+
+/// The messages that an encoder has requested, and how long it may send none.
 #[derive(Clone, Copy)]
 struct ReplyOptions {
     feedback: bool,
     receipts: bool,
+    idle_timeout: Option<Duration>,
 }
 
 /// WebSocket: publishes one binary message per frame, in place of any earlier connection.
@@ -80,7 +106,7 @@ struct ReplyOptions {
     params(("track" = String, Path, description = "Without the host prefix"), PublishQuery),
     responses(
         (status = 101, content(
-            (PublishMetadata = "application/octet-stream"),
+            (FrameHeader = "application/octet-stream"),
             (PublisherMessage = "application/json"),
         )),
         (status = "default", body = Problem),
@@ -88,15 +114,30 @@ struct ReplyOptions {
 )]
 pub async fn publish_track(
     State(host): State<HostHandle>,
+    Extension(page_store): Extension<Arc<PageStore>>,
     ApiPath(track): ApiPath<String>,
     ApiQuery(query): ApiQuery<PublishQuery>,
     upgrade: WebSocketUpgrade,
 ) -> Result<Response, Problem> {
-    let PublishQuery { rendition, format, feedback, receipts, omit_silence } = query;
+    let PublishQuery { rendition, format, feedback, receipts, omit_silence, page } = query;
     validate_name("track", &track)
         .and_then(|()| rendition.iter().try_for_each(|name| validate_name("rendition", name)))
         .map_err(|error| Problem::new(400, "invalid_name", error))?;
+    let mut page_guard = None;
+    if let Some(page) = &page {
+        let target = TrackTarget { track: track.clone(), rendition: rendition.clone() };
+        let is_vacant = host.call(|state, now| state.publishers.is_vacant(now, target)).await?;
+        page_guard = page_store.admit_socket(&track, page, is_vacant);
+        if page_guard.is_none() {
+            // A browser does not expose the cause of a failed handshake.
+            let problem = Problem::from(HostError::PublisherReplaced { track });
+            return Ok(upgrade.on_upgrade(move |socket| refuse_publisher(socket, problem)));
+        }
+    }
     let mut publisher = Publisher::open(&host, track, rendition).await?;
+    if page.is_some() {
+        publisher.declare_repeated_pictures();
+    }
     if let Some(PayloadFormat::Opaque) = format {
         publisher.declare_opaque_payloads();
     }
@@ -105,26 +146,36 @@ pub async fn publish_track(
     }
     let backlog = publisher.register_socket().await?;
     let on_empty_socket = async move { backlog.record_empty_socket(host.clock).await };
-    let options = ReplyOptions { feedback, receipts };
+    let options =
+        ReplyOptions { feedback, receipts, idle_timeout: page.map(|_| PAGE_IDLE_TIMEOUT) };
     Ok(upgrade
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_frame_size(MAX_MESSAGE_BYTES)
         .max_message_size(MAX_MESSAGE_BYTES)
-        .on_upgrade(move |socket| serve_publisher(socket, publisher, on_empty_socket, options)))
+        .on_upgrade(move |socket| {
+            serve_publisher(socket, publisher, page_guard, on_empty_socket, options)
+        }))
+}
+
+async fn refuse_publisher(mut socket: WebSocket, problem: Problem) {
+    if socket.send(encode_reply(&problem.into())).await.is_ok() {
+        sleep(CLOSE_TIMEOUT).await;
+    }
 }
 
 async fn serve_publisher(
     socket: WebSocket,
     publisher: Publisher,
+    page_guard: Option<Arc<SocketGuard>>,
     on_empty_socket: impl Future<Output = Infallible>,
     options: ReplyOptions,
 ) {
     let (sink, stream) = socket.split();
     let (replies, reply_queue) = mpsc::channel(REPLY_QUEUE_LENGTH);
     let receive_and_close = async {
-        if let Err(problem) =
-            receive_frames(stream, publisher, on_empty_socket, options, &replies).await
-        {
+        let result = receive_frames(stream, publisher, on_empty_socket, options, &replies).await;
+        drop(page_guard);
+        if let Err(problem) = result {
             let close =
                 CloseFrame { code: close_code::POLICY, reason: problem.code.as_str().into() };
             queue_message(&replies, encode_reply(&problem.into()));
@@ -143,13 +194,14 @@ async fn receive_frames(
     mut stream: SplitStream<WebSocket>,
     mut publisher: Publisher,
     on_empty_socket: impl Future<Output = Infallible>,
-    ReplyOptions { feedback, receipts }: ReplyOptions,
+    ReplyOptions { feedback, receipts, idle_timeout }: ReplyOptions,
     replies: &mpsc::Sender<Message>,
 ) -> Result<(), Problem> {
     let mut on_empty_socket = pin!(on_empty_socket);
     let mut throttle = WarningThrottle::default();
     let (mut previous_problem, mut reported_warning) = (None, None);
     let mut error_count = 0;
+    let mut received_at = Instant::now();
     loop {
         let message = tokio::select! {
             biased;
@@ -162,6 +214,10 @@ async fn receive_frames(
             }
             message = stream.next() => message,
             never = &mut on_empty_socket => match never {},
+            () = sleep_until(received_at + idle_timeout.unwrap_or_default()), if idle_timeout.is_some() => {
+                let detail = format!("the page sent nothing for {:?}", received_at.elapsed());
+                return Err(Problem::new(408, "idle_timeout", detail));
+            }
         };
         let result = match message {
             Some(Ok(Message::Binary(bytes))) => {
@@ -185,6 +241,7 @@ async fn receive_frames(
             Some(Err(error)) => return Err(Problem::new(400, "invalid_message", error)),
             None => return Ok(()),
         };
+        received_at = Instant::now();
         let previous = std::mem::replace(&mut previous_problem, result.clone().err());
         if let Err(problem) = result
             && !previous.is_some_and(|previous| has_same_cause(&previous, &problem))
@@ -216,11 +273,12 @@ async fn publish_message(
     message: &Bytes,
     receipts: Option<&mpsc::Sender<Message>>,
 ) -> Result<PublishReceipt, Problem> {
-    let (metadata, payload) = decode_frame_message::<PublishMetadata>(message)
-        .inspect_err(|_| publisher.record_loss())
-        .map_err(|error| Problem::new(400, "invalid_frame", error))?;
-    let timestamp_us = metadata.timestamp_us;
-    let result = publisher.publish_frame(metadata, payload).await;
+    let (FrameHeader { keyframe, timestamp_us, timestamp_error_us }, payload) =
+        decode_frame_message(message)
+            .inspect_err(|_| publisher.record_loss())
+            .map_err(|error| Problem::new(400, "invalid_frame", error))?;
+    publisher.set_timestamp_error(Duration::from_micros(timestamp_error_us));
+    let result = publisher.publish_frame(PublishMetadata { keyframe, timestamp_us }, payload).await;
     if let Some(receipts) = receipts {
         let receipt = PublisherMessage::Receipt { timestamp_us, is_published: result.is_ok() };
         queue_message(receipts, encode_reply(&receipt));

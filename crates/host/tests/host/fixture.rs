@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::{MaybeTlsStream, WebSocketStream};
 use tokio_util::task::AbortOnDropHandle;
-use trackmesh_host::api::{AccessPolicy, serve_api};
+use trackmesh_host::api::{AccessPolicy, PageStore, serve_api};
 use trackmesh_host::{Host, HostOptions};
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::*;
@@ -174,7 +174,7 @@ impl TestHost {
             allowed_hosts: vec!["studio.example".into()],
             allowed_origins: vec![ALLOWED_ORIGIN.parse().unwrap()],
         };
-        tokio::spawn(serve_api(listener, host.handle().clone(), policy));
+        tokio::spawn(serve_api(listener, host.handle().clone(), policy, PageStore::default()));
         Self { host, api_address }
     }
 

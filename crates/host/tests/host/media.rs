@@ -180,6 +180,21 @@ async fn a_new_publisher_replaces_the_old_one() {
 }
 
 #[tokio::test]
+async fn a_page_is_refused_after_the_claim_of_another_and_closed_when_silent() {
+    let alice = TestSession::start(|_| {}).await.alice;
+    let claim = r#"{"expected_version": 0, "owner": "phone"}"#;
+    let (client, request) =
+        alice.build_request("/v1/page/camera").bearer_auth(TOKEN).body(claim).build_split();
+    let mut request = request.unwrap();
+    *request.method_mut() = reqwest::Method::POST;
+    assert_eq!(client.execute(request).await.unwrap().status(), 200);
+    let mut phone = alice.open_socket(&format!("{PUBLISH_PATH}?page=phone")).await;
+    let mut computer = alice.open_socket(&format!("{PUBLISH_PATH}?page=computer")).await;
+    assert_eq!(read_error_code(&mut computer).await, "publisher_replaced");
+    assert_eq!(read_error_code(&mut phone).await, "idle_timeout");
+}
+
+#[tokio::test]
 async fn malformed_frames_of_varying_size_get_one_error() {
     let session = TestSession::start(|_| {}).await;
     let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;

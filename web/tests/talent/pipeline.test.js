@@ -1,0 +1,104 @@
+// The capture pipeline on a virtual clock, with the browser's interfaces replaced.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { openDisplay } from "../../talent/capture/devices.js";
+import { CapturePipeline } from "../../talent/capture/pipeline.js";
+
+const flushTasks = () => new Promise((resolve) => setImmediate(resolve));
+
+class FakeFrame {
+  displayWidth = 16;
+  displayHeight = 16;
+  constructor(_, { timestamp }) {
+    this.timestamp = timestamp;
+  }
+  clone() {
+    return this;
+  }
+  close() {}
+}
+
+class FakeEncoder {
+  constructor({ output }) {
+    this.encode = ({ timestamp }) => output({ timestamp, byteLength: 0, copyTo() {} });
+  }
+  configure() {
+    this.state = "configured";
+  }
+  close() {}
+}
+
+test("a repeated picture has the current time, and states the age of its capture", async (context) => {
+  let nowMs = 0;
+  const sentMetadata = [];
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(performance, "now", () => nowMs);
+  context.mock.method(globalThis, "fetch", async () => ({
+    ok: true,
+    json: async () => ({ invitation_id: "", timestamp_us: nowMs * 1000, tracks: {} }),
+  }));
+  Object.assign(globalThis, {
+    location: { origin: "http://host" },
+    AudioData: class {},
+    OffscreenCanvas: class {},
+    VideoFrame: FakeFrame,
+    VideoEncoder: FakeEncoder,
+    WebSocket: class {
+      send(message) {
+        sentMetadata.push(JSON.parse(Buffer.from(message.subarray(4))));
+        this.onmessage({ data: JSON.stringify({ ...sentMetadata.at(-1), is_published: true }) });
+      }
+    },
+  });
+  replaceNavigator({ locks: { request: (_, callback) => callback() } });
+  const pipeline = new CapturePipeline({
+    token: "",
+    trackName: "screen",
+    kind: "video",
+    bitrateBps: 1e6,
+  });
+  const { readable, writable } = new TransformStream();
+  const writer = writable.getWriter();
+  pipeline.setSource({ frames: readable, deviceDelayMs: 0, isDisplay: true });
+  pipeline.setMode("live");
+  while (nowMs < 1000) {
+    nowMs += 100;
+    await writer.write(new FakeFrame(null, { timestamp: nowMs * 1000 }));
+    await flushTasks();
+    context.mock.timers.tick(100);
+    pipeline.handleTick();
+    await flushTasks();
+  }
+  nowMs += 2000;
+  pipeline.handleTick();
+  assert.deepEqual(
+    sentMetadata.slice(-2).map((it) => [it.timestamp_us, it.timestamp_error_us]),
+    [
+      [1e6, 0],
+      [3e6, 2e6],
+    ],
+  );
+});
+
+test("a shared display is captured while it stands still, and without the system's sound", async () => {
+  const picture = {
+    getSettings: () => ({ displaySurface: "window" }),
+    getConstraints: () => ({ width: { max: 1280 } }),
+    applyConstraints: async (constraints) => (picture.constraints = constraints),
+  };
+  const sounds = new Set([{ label: "System Audio", stop() {} }]);
+  const media = {
+    getVideoTracks: () => [picture],
+    getAudioTracks: () => [...sounds],
+    removeTrack: (track) => sounds.delete(track),
+  };
+  replaceNavigator({ mediaDevices: { getDisplayMedia: async () => media } });
+  await openDisplay({ bitrateBps: 1e6 });
+  assert.deepEqual(picture.constraints, { width: { max: 1280 }, frameRate: { min: 10, max: 30 } });
+  assert.equal(sounds.size, 0);
+});
+
+function replaceNavigator(value) {
+  Object.defineProperty(globalThis, "navigator", { value, configurable: true });
+}
