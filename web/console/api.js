@@ -11,6 +11,8 @@ const RETRY_DELAY_MS = 200;
 const SILENCE_TIMEOUT_MS = 750;
 /** These are no result, so the request is repeated. */
 const RETRIED_STATUSES = [408, 429, 503];
+/** @type {Map<string, unknown>} */
+const FIELD_DEFAULTS = new Map(Object.entries({ priority: 0, standby: false }));
 
 export class ApiError extends Error {
   /** @param {{status: number, code: string, detail: string}} problem */
@@ -59,7 +61,11 @@ export async function callApi(path, body) {
     authorization: `Bearer ${token}`,
     ...(body && { "content-type": "application/json", "idempotency-key": crypto.randomUUID() }),
   };
-  const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body) };
+  const request = {
+    method: body ? "POST" : "GET",
+    headers,
+    body: JSON.stringify(body, omitDefault),
+  };
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   // A write may wait for a verdict. It moves to another replica when a read does.
   const silenceTimer = body ? undefined : setInterval(searchReplica, SILENCE_TIMEOUT_MS);
@@ -86,4 +92,15 @@ export async function callApi(path, body) {
   }
   const prefix = body ? "The request is unconfirmed and may have taken effect: " : "";
   throw new Error(prefix + cause, { cause });
+}
+
+/**
+ * Omits the fields that have the director's default, as the command does. A change with all scenes
+ * of a large show would otherwise exceed the size limit of a request.
+ *
+ * @param {string} name
+ * @param {unknown} value
+ */
+function omitDefault(name, value) {
+  return value === null || FIELD_DEFAULTS.get(name) === value ? undefined : value;
 }

@@ -2,7 +2,14 @@
 
 import { findSubscription, getPublisher } from "./analysis.js";
 import { formatList } from "./format.js";
-import { createSlotName, findSlot, isEqual, mergeLayouts, SOURCE_FIELDS } from "./layout-merge.js";
+import {
+  createSlotName,
+  findSlot,
+  isEqual,
+  mergeLayouts,
+  replaceSlotSource,
+  SOURCE_FIELDS,
+} from "./layout-merge.js";
 import { findRegionError } from "./views/region-fields.js";
 
 /** @import { Layout } from "../common/protocol.js" */
@@ -150,7 +157,7 @@ export class LayoutDraft {
       if (!slot) throw new Error(`Not saved: the slot "${slotName}" was removed`);
       if (slot.source !== track && findSlot(this.#base, slotName) && hasChanged(manifest))
         conflicts.push(`the source of "${slotName}"`);
-      slot.source = track;
+      Object.assign(slot, replaceSlotSource(slot, track));
       if (getPublisher(track) !== host && !findSubscription(manifest, host, track))
         operations.push({ op: "subscribe", host, track });
     }

@@ -1,6 +1,7 @@
 // Applies the changes of a draft to a layout that may have changed too.
 
 /** @import { Layout, Slot } from "../common/protocol.js" */
+import { getPublisher } from "./analysis.js";
 
 const SLOT_FIELDS = /** @type {const} */ (["source", "region", "crop", "chroma_key", "label"]);
 /** These are chosen for one source. */
@@ -12,6 +13,25 @@ export const isEqual = (first, second) => JSON.stringify(first) === JSON.stringi
 
 /** @type {(layout: Layout | undefined, name: string) => Slot | undefined} */
 export const findSlot = (layout, name) => layout?.slots.find((slot) => slot.name === name);
+
+/**
+ * Returns `slot` with another source. Where its label names the previous source's host, as one from
+ * "{host}さん" does, it then names the new one.
+ *
+ * @param {Slot} slot
+ * @param {string} source
+ * @returns {Slot}
+ */
+export function replaceSlotSource(slot, source) {
+  if (!slot.source || !slot.label) return { ...slot, source };
+  const name = getPublisher(slot.source).replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+  // "Ann" is no part of "Anna", whereas Japanese has no spaces between words.
+  const pattern = new RegExp(
+    `(?<![A-Za-z0-9](?=[A-Za-z0-9]))${name}(?!(?<=[A-Za-z0-9])[A-Za-z0-9])`,
+    "g",
+  );
+  return { ...slot, source, label: slot.label.replace(pattern, () => getPublisher(source)) };
+}
 
 /** @param {Layout[]} layouts */
 export function createSlotName(...layouts) {

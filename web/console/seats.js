@@ -3,12 +3,12 @@
 /** @import { Layout } from "../common/protocol.js" */
 /** @import { Manifest, Operation } from "./types.js" */
 
-/** @param {string} track */
-const getPublisher = (track) => track.slice(0, track.indexOf("/"));
+import { getPublisher } from "./analysis.js";
+import { isEqual, replaceSlotSource } from "./layout-merge.js";
 
 /**
  * Gives each of the two hosts the other's slots, subscribers, subscriptions and layout, live and in
- * every scene. A label that is a host's name follows. A seat is on the program bus: each host keeps
+ * every scene. A host's name in a label follows. A seat is on the program bus: each host keeps
  * its monitor subscriptions, and also gets the talkback that the other has from a third host.
  *
  * @param {Manifest} manifest
@@ -42,11 +42,12 @@ export function buildSeatSwap(manifest, first, second) {
 
   const swapLayout = (/** @type {Layout} */ layout) => ({
     ...layout,
-    slots: layout.slots.map((slot) => ({
-      ...slot,
-      source: slot.source && swapTrack(slot.source),
-      label: slot.label && swapHost(slot.label),
-    })),
+    slots: layout.slots.map((slot) => {
+      const swapped = slot.source ? replaceSlotSource(slot, swapTrack(slot.source)) : slot;
+      return partners.has(slot.label ?? "")
+        ? { ...swapped, label: swapHost(slot.label ?? "") }
+        : swapped;
+    }),
   });
 
   /** @type {Operation[]} */
@@ -94,12 +95,4 @@ export function buildSeatSwap(manifest, first, second) {
       operations.push({ op: "set_scene", name, scene: { hosts: Object.fromEntries(entries) } });
   }
   return [...[...trackAdditions.values()].flat(), ...operations];
-}
-
-/**
- * @param {unknown} first
- * @param {unknown} second
- */
-function isEqual(first, second) {
-  return JSON.stringify(first) === JSON.stringify(second);
 }

@@ -41,6 +41,8 @@ export class Session {
   #handleState = () => {};
   /** @type {Manifest | undefined} The manifest that the user has had time to see. */
   #seenManifest;
+  /** The manifest's version when this tab first showed the session. */
+  #firstVersion = 0;
   /** @type {[number, number][]} The versions before and after this tab's latest changes. */
   #ownVersions = [];
   /** @type {Promise<unknown>} */
@@ -110,7 +112,7 @@ export class Session {
       const state = await this.#fetchState();
       await waitForRelease();
       if (state.status.created_at_us !== this.state.status?.created_at_us) {
-        this.#ownVersions = [];
+        [this.#firstVersion, this.#ownVersions] = [state.manifest.version, []];
         this.#ownEditIds.clear();
       }
       this.state = state;
@@ -179,6 +181,40 @@ export class Session {
         JSON.stringify(selectValue(manifest)) !== JSON.stringify(selectValue(seen))
       );
     };
+  }
+
+  /**
+   * Lists the changes up to `manifest` that were saved since this tab first showed the session.
+   *
+   * @param {Manifest} manifest
+   * @returns {Promise<import("./conflicts.js").RecentChange[]>}
+   */
+  async listRecentChanges({ version }) {
+    const history = await this.#fetchHistory(this.state.history, version).catch((error) => {
+      throw new Error(`Not saved: ${error.message}`);
+    });
+    const ownVersions = new Set(this.#ownVersions.map(([, after]) => after));
+    return history
+      .filter((entry) => entry.version > this.#firstVersion && entry.version <= version)
+      .map((entry) => ({ ...entry, isOwn: ownVersions.has(entry.version) }));
+  }
+
+  /**
+   * Returns whether someone else has saved an operation that `isConflict` in the last `maxAgeUs`,
+   * and after the last such operation of this tab.
+   *
+   * @param {Manifest} manifest
+   * @param {number} maxAgeUs
+   * @param {(operation: Operation) => boolean} isConflict
+   */
+  async hasRecentConflict(manifest, maxAgeUs, isConflict) {
+    const changes = await this.listRecentChanges(manifest);
+    const last = changes.findLast(({ operations }) => operations.some(isConflict));
+    return (
+      last !== undefined &&
+      !last.isOwn &&
+      this.state.status.timestamp_us - last.timestamp_us < maxAgeUs
+    );
   }
 
   /**

@@ -165,10 +165,14 @@ export interface Edit {
   author: string;
 }
 
-export type Operation = { op: string; host?: string; track?: string; name?: string } & Record<
-  string,
-  unknown
->;
+export type Operation = {
+  op: string;
+  host?: string;
+  track?: string;
+  name?: string;
+  layout?: Layout;
+  scene?: Scene;
+} & Record<string, unknown>;
 export interface Change {
   operations: Operation[];
   /** The user must confirm it first, because the operations replace someone else's work. */

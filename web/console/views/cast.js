@@ -2,6 +2,7 @@
 
 import { createElement } from "../../common/dom.js";
 import { createForm, createWriteButton } from "../buttons.js";
+import { isSeatChange } from "../conflicts.js";
 import { createBox, createField, setOptions } from "../elements.js";
 import { buildSeatSwap } from "../seats.js";
 
@@ -12,6 +13,8 @@ const GUEST_TRACKS = [
   { name: "camera", kind: "video", bitrate_bps: 3_000_000 },
   { name: "voice", kind: "audio", bitrate_bps: 64_000 },
 ];
+/** This tab shows no seats, so a producer may not know of another's swap for this long. */
+const SEAT_CONFLICT_AGE_US = 60_000_000;
 
 /**
  * @param {import("../session.js").Session} session
@@ -43,13 +46,16 @@ export function createCastView(session) {
       subscriptions.filter(({ host }) => host === first || host === second),
     ]);
     return session.enqueueWrite(() =>
-      session.saveChange((manifest) => {
+      session.saveChange(async (manifest) => {
         const missing = [first, second].find((it) => !listPerformers(manifest).includes(it));
         if (missing) throw new Error(`Not saved: ${missing} is no longer a performer`);
+        const hasConflict = await session.hasRecentConflict(manifest, SEAT_CONFLICT_AGE_US, (it) =>
+          isSeatChange(it, [first, second]),
+        );
         return {
           operations: buildSeatSwap(manifest, first, second),
           question:
-            hasChanged(manifest) &&
+            (hasConflict || hasChanged(manifest)) &&
             `Someone else has just changed what ${first} or ${second} shows. Swap their seats?`,
         };
       }),

@@ -1,10 +1,11 @@
 // Stores and takes scenes. A take is checked against the uplinks first.
 
 import { createElement } from "../../common/dom.js";
+import { findSubscription } from "../analysis.js";
 import { createButton, createForm, createWriteButton } from "../buttons.js";
+import { foldName, listDiscardedChanges } from "../conflicts.js";
 import { createBadge, createBox, createField, renderChildren } from "../elements.js";
 import { formatIdentifier, formatList, formatMbps } from "../format.js";
-import { isEqual } from "../layout-merge.js";
 import { showNotice } from "../notice.js";
 import { trackDisplacements } from "../pointer-guard.js";
 import { createDegradationTable } from "./degradations.js";
@@ -55,7 +56,6 @@ export function createScenesPanel(session) {
     const operations = [{ op: "take_scene", name }];
     const isReplaced = session.watchValue(({ scenes }) => scenes[name]);
     const isPreempted = session.watchValue((manifest) => manifest.current_scene);
-    const isOverwriting = session.watchValue((manifest) => listReplacedLayouts(manifest, name));
     /** The demand that fits, or that the user has accepted. */
     let approvedDemand = "";
     /** @type {Preview | undefined} */
@@ -84,14 +84,17 @@ export function createScenesPanel(session) {
       trackDisplacements(() => warning.replaceChildren());
       const isUnchecked = demand !== approvedDemand && !acceptedPreview;
       const hasOtherScene = isPreempted(manifest) && ![name, null].includes(manifest.current_scene);
+      const discarded = listDiscardedChanges(
+        manifest,
+        await session.listRecentChanges(manifest),
+        name,
+      );
       const conflict =
         (isReplaced(manifest) &&
           `Someone else has just changed the scene "${name}". Take it anyway?`) ||
         (hasOtherScene &&
           `Someone else has just taken "${manifest.current_scene}". Take "${name}" anyway?`) ||
-        (isOverwriting(manifest) &&
-          listReplacedLayouts(manifest, name).length > 0 &&
-          `Someone else has just saved a layout that "${name}" replaces. Take it anyway?`);
+        (discarded.length > 0 && describeDiscardedChanges(discarded, name));
       const sentences = [
         isUnchecked && `Others keep changing the show, so "${name}" may not fit the uplinks.`,
         conflict || (isUnchecked && "Take it anyway?"),
@@ -102,7 +105,11 @@ export function createScenesPanel(session) {
         questionSubject: [
           manifest.scenes[name],
           manifest.current_scene,
-          listReplacedLayouts(manifest, name),
+          discarded.map(({ host, track }) =>
+            track
+              ? findSubscription(manifest, host, track)
+              : manifest.hosts.find((it) => it.host === host),
+          ),
         ],
       };
     };
@@ -185,19 +192,6 @@ export function createScenesPanel(session) {
 }
 
 /**
- * Returns one value for all spellings that the director takes for one name.
- *
- * @param {string} name
- */
-function foldName(name) {
-  return name
-    .replace(/\p{Default_Ignorable_Code_Point}/gu, "")
-    .normalize("NFKC")
-    .replace(/\s+/gu, " ")
-    .trim();
-}
-
-/**
  * Returns the parts of `manifest` that decide whether a take of the scene `name` fits.
  *
  * @param {Manifest} manifest
@@ -216,16 +210,13 @@ function serializeDemand({ hosts, tracks, subscriptions, scenes }, name) {
 }
 
 /**
- * Returns the hosts' layouts that a take of the scene `name` would change.
- *
- * @param {Manifest} manifest
+ * @param {{host: string, track?: string}[]} changes
  * @param {string} name
  */
-function listReplacedLayouts({ hosts, scenes }, name) {
-  const sceneHosts = new Map(Object.entries(scenes[name]?.hosts ?? {}));
-  return hosts.filter(
-    ({ host, layout }) => !isEqual(sceneHosts.get(host)?.layout ?? layout, layout),
-  );
+function describeDiscardedChanges(changes, name) {
+  const kinds = new Set(changes.map(({ track }) => (track ? "a subscription" : "a layout")));
+  const hosts = formatList([...new Set(changes.map(({ host }) => host))], 5);
+  return `Someone else has just saved ${[...kinds].join(" and ")} that "${name}" replaces, at ${hosts}. Take it anyway?`;
 }
 
 /** @param {Preview} preview */

@@ -8,9 +8,11 @@ import { formatList } from "../format.js";
 import {
   buildTalkOperations,
   describeBreak,
+  findCrewMicrophone,
   isPartOfShow,
   listAudioTracks,
   listListeners,
+  listTalkback,
 } from "../talkback.js";
 import { getTallies, HOST_FAULTS } from "../tally.js";
 
@@ -20,13 +22,21 @@ const TALKBACK_HINT =
   "The microphone is an audio track of a host on your machine. Only the listeners' headphones play it.";
 const BREAK_HINT =
   "During a break no broadcast has any host's audio, and the hosts still hear each other. A voice from OBS or ffmpeg returns after its input delay, 3 s by default.";
+/** A click on "Return to air" may be meant for an earlier break than one that is this new. */
+const NEW_BREAK_AGE_US = 10_000_000;
 
 /**
  * @param {import("../session.js").Session} session
  * @returns {import("../types.js").View}
  */
 export function createTalkView(session) {
-  const microphone = createElement("select", { onchange: update });
+  const storageKey = `trackmesh-microphone ${session.name}`;
+  const microphone = createElement("select", {
+    onchange() {
+      sessionStorage.setItem(storageKey, microphone.value);
+      update();
+    },
+  });
   const talkbackState = createElement("div", { role: "status", ariaLabel: "Talkback" });
   const breakState = createElement("div", { role: "status", ariaLabel: "Break" });
   const cards = createBox("cards");
@@ -49,7 +59,47 @@ export function createTalkView(session) {
   function setListeners(hosts) {
     const track = microphone.value;
     if (!track) throw new Error("Choose a microphone first");
-    return saveOperations((manifest) => buildTalkOperations(manifest, track, hosts));
+    sessionStorage.setItem(storageKey, track);
+    return saveOperations((manifest) =>
+      buildTalkOperations(manifest, track, hosts, session.state.history),
+    );
+  }
+
+  /** Without a chosen microphone, ends all talkback. */
+  function stopTalking() {
+    if (microphone.value) return setListeners([]);
+    return session.enqueueWrite(() =>
+      session.saveChange((manifest) => {
+        const tracks = listTalkback(manifest).map(({ track }) => track);
+        return {
+          operations: tracks.flatMap((track) =>
+            buildTalkOperations(manifest, track, [], session.state.history),
+          ),
+          question:
+            tracks.length > 1 && `This ends the talkback of ${formatList(tracks, 10)}. Continue?`,
+        };
+      }),
+    );
+  }
+
+  function endBreak() {
+    const hasChanged = session.watchValue(describeBreak);
+    return session.enqueueWrite(() =>
+      session.saveChange(async (manifest) => {
+        const isNew = await session.hasRecentConflict(
+          manifest,
+          NEW_BREAK_AGE_US,
+          ({ op }) => op === "start_break",
+        );
+        return {
+          operations: [{ op: "end_break" }],
+          question:
+            describeBreak(manifest) !== "" &&
+            (isNew || hasChanged(manifest)) &&
+            "Someone else has just started or changed the break. Return to air anyway?",
+        };
+      }),
+    );
   }
 
   function talkToGroup() {
@@ -74,10 +124,11 @@ export function createTalkView(session) {
   function update() {
     const { manifest } = session.state;
     const tracks = listAudioTracks(manifest);
-    // No performer's voice is chosen by default.
     const crewTracks = tracks.filter((track) => !isPartOfShow(manifest, track));
     setOptions(microphone, ["", ...new Set([...crewTracks, ...tracks])]);
-    if (!microphone.value && crewTracks.length === 1) microphone.value = crewTracks[0];
+    const chosen = sessionStorage.getItem(storageKey);
+    if (chosen === null) microphone.value = findCrewMicrophone(manifest);
+    else if (tracks.includes(chosen)) microphone.value = chosen;
 
     const [hosts, listeners] = [listHosts(), listListeners(manifest, microphone.value)];
     renderChildren(cards, hosts, () => hosts.map(createCard));
@@ -93,8 +144,12 @@ export function createTalkView(session) {
     const airedAt = onAirAt.filter(
       (host) => host !== getPublisher(microphone.value) || isPartOfShow(manifest, microphone.value),
     );
+    const sentences = listTalkback(manifest).map(
+      ({ track, hosts: names }) =>
+        `Talking to ${formatList(names, 10)}${track === microphone.value ? "" : ` with ${track}`}.`,
+    );
     talkbackState.textContent = [
-      listeners.length > 0 ? `Talking to ${formatList(listeners, 10)}.` : "Talking to nobody.",
+      sentences.join(" ") || "Talking to nobody.",
       sourceFault ? `The microphone is silent: ${sourceFault}.` : "",
       airedAt.length > 0 ? `It is also on air at ${formatList(airedAt, 10)}.` : "",
     ].join(" ");
@@ -109,9 +164,7 @@ export function createTalkView(session) {
       createWriteButton(session, "Start break", () =>
         saveOperations(() => [{ op: "start_break" }]),
       ),
-      createWriteButton(session, "Return to air", () =>
-        saveOperations(() => [{ op: "end_break" }]),
-      ),
+      createWriteButton(session, "Return to air", endBreak),
       createBox("hint", BREAK_HINT),
     ),
     createElement("h2", {}, "Talkback"),
@@ -120,7 +173,7 @@ export function createTalkView(session) {
       createField("Microphone", microphone),
       createWriteButton(session, "Talk to everyone", () => setListeners(listHosts())),
       createWriteButton(session, "Talk to group", talkToGroup),
-      createWriteButton(session, "Stop talking", () => setListeners([])),
+      createWriteButton(session, "Stop talking", stopTalking),
       createBox("hint", TALKBACK_HINT),
     ),
     cards,

@@ -122,6 +122,49 @@ test("a take does not discard a layout that is saved at the same time", async ()
   assert.equal((await getSlots())[0].label, "Aoi");
 });
 
+test("a take asks about a layout that was saved earlier, since its tab shows none", async () => {
+  const scene = { hosts: { "host-00": {} } };
+  await cluster.submitChange([{ op: "set_scene", name: "empty", scene }]);
+  await tab.openView("Show");
+  const { version } = await saveLayout({ source: track, label: "Aoi" });
+  await page.getByText(`version ${version}`, { exact: true }).waitFor();
+  // Exceeds the time within which any change counts as unseen.
+  await page.waitForTimeout(700);
+  assert.match(await tab.collectQuestions("Take empty"), /just saved a layout .* at host-00/);
+  assert.equal((await getSlots())[0].label, "Aoi");
+});
+
+test("a request omits default values", async () => {
+  await tab.openView("Layouts");
+  await page.getByLabel("Label").fill("Aoi");
+  const request = page.waitForRequest("**/changes");
+  await tab.saveWithButton("Save layout");
+  assert.doesNotMatch((await request).postData(), /null/);
+});
+
+test("Return to air asks about a break that starts at the same time", async () => {
+  await tab.openView("Talk");
+  await tab.saveWithButton("Start break");
+  await tab.interceptChange(async () => {
+    for (const op of ["end_break", "start_break"]) await cluster.submitChange([{ op }]);
+  });
+  assert.match(await tab.collectQuestions("Return to air"), /just started/);
+  assert((await getManifest()).session_in_break);
+  await cluster.submitChange([{ op: "end_break" }]);
+});
+
+test("talkback is shown and can be ended without a chosen microphone", async () => {
+  const voice = "host-01/voice";
+  await cluster.submitChange([
+    { op: "add_track", track: voice, kind: "audio", bitrate_bps: 64_000 },
+    { op: "subscribe", host: "host-00", track: voice, bus: "monitor" },
+  ]);
+  await tab.openView("Talk");
+  await page.getByText(`Talking to host-00 with ${voice}.`).waitFor();
+  const { subscriptions } = await tab.saveWithButton("Stop talking");
+  assert(!subscriptions.some((entry) => entry.track === voice));
+});
+
 test("a new source does not take the label that is saved for the old one meanwhile", async () => {
   const otherTrack = await addTrack("host-02/camera");
   await tab.openView("Layouts");
