@@ -47,7 +47,8 @@ test("a repeated picture has the current time, and states the age of its capture
     WebSocket: class {
       send(message) {
         sentMetadata.push(JSON.parse(Buffer.from(message.subarray(4))));
-        this.onmessage({ data: JSON.stringify({ ...sentMetadata.at(-1), is_published: true }) });
+        const data = JSON.stringify({ ...sentMetadata.at(-1), is_published: true });
+        queueMicrotask(() => this.onmessage({ data }));
       }
     },
   });
