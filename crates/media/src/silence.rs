@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use realfft::{RealFftPlanner, RealToComplex};
 use trackmesh_protocol::panic_guard::catch_panic;
 
-use crate::codec::audio::parse_audio_duration_us;
+use crate::codec::audio::{parse_audio_duration_us, parse_opus_duration_us};
 use crate::output::converter::{AudioFormat, Decoder};
 
 /// Exceeds the pauses within a sentence.
@@ -75,7 +75,7 @@ impl SilenceDetector {
             self.run = Run::default();
         }
         self.run.duration_us > MIN_RUN_US
-            && self.run.power < MAX_NOISE_POWER
+            && self.run.power < find_max_power(payload)
             && !has_tone(&self.run.spectrum)
     }
 
@@ -152,6 +152,15 @@ fn compute_spectrum(samples: &[[f32; 2]]) -> [f32; BIN_COUNT] {
         }
     }
     spectrum
+}
+
+/// Opus frames of under 10 ms predict their energy so strongly from their predecessors that noise
+/// decodes up to 30 dB louder after an omitted one.
+fn find_max_power(payload: &[u8]) -> f32 {
+    const FRAME_COUNT_MASK: u8 = 3;
+    let is_short_opus = AudioFormat::parse(payload) == Some(AudioFormat::Opus)
+        && parse_opus_duration_us(&[payload[0] & !FRAME_COUNT_MASK]) < Some(10_000);
+    if is_short_opus { MIN_BIN_POWER } else { MAX_NOISE_POWER }
 }
 
 fn has_tone(spectrum: &[f32]) -> bool {

@@ -24,6 +24,12 @@ pub fn parse_audio_duration_us(payload: &[u8]) -> Option<i64> {
     adts_duration_us.or_else(|| parse_opus_duration_us(payload))
 }
 
+/// As [`parse_audio_duration_us`], for sums: its rounding would add up to 150 ms in an hour of AAC.
+pub fn parse_audio_duration_ns(payload: &[u8]) -> Option<i64> {
+    let adts_duration_ns = parse_adts_duration_ns(payload).map(|(_, duration_ns)| duration_ns);
+    adts_duration_ns.or_else(|| Some(parse_opus_duration_us(payload)? * 1000))
+}
+
 /// Returns whether `bytes` starts with a valid ADTS header, or is too short to tell.
 pub fn may_start_adts_frame(bytes: &[u8]) -> bool {
     bytes.is_empty()
@@ -35,13 +41,17 @@ pub fn may_start_adts_frame(bytes: &[u8]) -> bool {
 
 /// Returns the ADTS frame at the start of `bytes` and its duration in microseconds.
 pub fn parse_adts_frame(bytes: &[u8]) -> Option<(&[u8], i64)> {
+    parse_adts_duration_ns(bytes).map(|(frame, duration_ns)| (frame, duration_ns / 1000))
+}
+
+fn parse_adts_duration_ns(bytes: &[u8]) -> Option<(&[u8], i64)> {
     // `from_bytes` panics on an empty slice.
     bytes.first()?;
     let header = AdtsHeader::from_bytes(bytes).ok()?;
     let sample_count =
         SAMPLES_PER_AAC_BLOCK * i64::from(header.number_of_raw_data_blocks_in_frame());
     let sample_rate = i64::from(header.sampling_frequency().freq()?);
-    Some((bytes.get(..header.frame_length().into())?, sample_count * 1_000_000 / sample_rate))
+    Some((bytes.get(..header.frame_length().into())?, sample_count * 1_000_000_000 / sample_rate))
 }
 
 /// Reads the table of contents of an Opus packet (RFC 6716, section 3.1).

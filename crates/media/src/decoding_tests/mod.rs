@@ -5,6 +5,7 @@ mod conversion;
 mod filler;
 mod gain;
 mod perturbation;
+mod sample_count;
 mod silence;
 mod streams;
 

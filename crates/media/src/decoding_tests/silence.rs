@@ -15,17 +15,17 @@ const SPEECH: &str = "<speak><break time='2s'/>Fifty<break time='2s'/>hosts spea
     <break time='2s'/>Take two<break time='2s'/>and smile.<break time='2s'/>Cut.</speak>";
 
 /// Returns pink noise with a mean square of `level_db`.
-fn build_noise_filter(level_db: i32) -> String {
+pub(super) fn build_noise_filter(level_db: i32) -> String {
     format!("anoisesrc=c=pink:r=48000:seed=1,volume={}dB", level_db + 14)
 }
 
 /// `input` has ffmpeg's input and filter options.
-fn encode_audio(input: &str, encoder: &str, standard_input: &[u8]) -> Vec<SourceFrame> {
+pub(super) fn encode_audio(input: &str, encoder: &str, standard_input: &[u8]) -> Vec<SourceFrame> {
     let command = format!("ffmpeg -v error {input} -ac 1 -c:a {encoder} -f mpegts -");
     demux_frames(&run_tool(&command, standard_input).0)
 }
 
-fn demux_frames(stream: &[u8]) -> Vec<SourceFrame> {
+pub(super) fn demux_frames(stream: &[u8]) -> Vec<SourceFrame> {
     let mut demuxer = Demuxer::new(Framing::ByteStream);
     select_frames([demuxer.handle_input(stream).unwrap(), demuxer.finish_input()].concat())
 }
@@ -47,7 +47,7 @@ fn detect_silence(frames: &[SourceFrame]) -> Vec<bool> {
     frames.iter().map(|frame| detector.detect_silence(&frame.payload)).collect()
 }
 
-fn measure_levels_db(frames: &[SourceFrame]) -> Vec<f32> {
+pub(super) fn measure_levels_db(frames: &[SourceFrame]) -> Vec<f32> {
     let mut decoder = Decoder::new(AudioFormat::parse(&frames[0].payload).unwrap()).unwrap();
     Vec::from_iter(frames.iter().map(|frame| {
         let samples = decoder.decode_frame(&frame.payload).unwrap();
@@ -107,6 +107,19 @@ fn quiet_music_tones_and_loud_noise_are_never_silent() {
         }
     }
     assert_eq!(failures, []);
+}
+
+#[test]
+fn opus_frames_of_under_10_ms_are_silent_only_without_noise() {
+    require_program!("ffmpeg");
+    for frame_ms in ["2.5", "5"] {
+        for (noise_db, expected) in [(-50, false), (-200, true)] {
+            let input = format!("-filter_complex {} -t 3", build_noise_filter(noise_db));
+            let encoder = format!("libopus -b:a 128k -frame_duration {frame_ms}");
+            let verdicts = detect_silence(&encode_audio(&input, &encoder, &[]));
+            assert_eq!(verdicts.contains(&true), expected, "frame_ms={frame_ms}");
+        }
+    }
 }
 
 #[test]

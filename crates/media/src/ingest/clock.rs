@@ -122,6 +122,13 @@ impl EncoderClock {
         }
     }
 
+    pub fn record_silence(&mut self, stream_index: usize, is_silent: bool) {
+        let id = self.find_timeline_id(stream_index);
+        id.and_then(|id| self.timelines.get_mut(&id))
+            .into_iter()
+            .for_each(|it| it.record_silence(is_silent));
+    }
+
     pub fn record_hold(&mut self, stream_index: usize, duration_us: i64) {
         self.streams.entry(stream_index).or_default().hold_us = duration_us;
     }

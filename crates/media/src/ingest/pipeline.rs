@@ -176,6 +176,13 @@ impl IngestPipeline {
         self.clock.record_progress(now, stream_index, time_us);
     }
 
+    /// Records whether the stream's latest frame was silent, so that timestamps step back only then.
+    pub fn handle_silence(&mut self, stream_index: usize, is_silent: bool) {
+        if !matches!(self.streams[stream_index], Stream::H264(_)) {
+            self.clock.record_silence(stream_index, is_silent);
+        }
+    }
+
     /// See [`super::SourceEvent::Hold`].
     pub fn handle_hold(&mut self, stream_index: usize, duration_us: i64) {
         self.clock.record_hold(stream_index, duration_us);

@@ -35,6 +35,8 @@ const COMPRESSION_FACTOR: i64 = 16;
 pub(super) const MAX_JUMP_US: i64 = 2_000_000;
 /// Exceeds the 5 s that ffmpeg reads ahead while it probes a live input.
 const MAX_BURST_US: i64 = 10_000_000;
+/// A delay up to this ends by slewing while there is sound, from which a step back would cut as much.
+const MAX_RETAINED_DELAY_US: i64 = 400_000;
 const MAX_POINT_COUNT: usize = 1024;
 
 /// The transit, which is arrival time minus decode time, of the frames of `WINDOW_US`.
@@ -69,6 +71,11 @@ pub(super) struct Timeline {
     windows: VecDeque<TransitWindow>,
     /// The greatest burst that has ended, in the open window or the one before it.
     ended_burst_us: i64,
+    /// The part of an earlier delay that has waited for silence.
+    retained_delay_us: i64,
+    /// The arrival of the latest audio frame that was not silent.
+    sound_at_us: Option<i64>,
+    has_had_silence: bool,
     is_stepping: bool,
     /// Whether the mapping has followed a backlog or buffering, and has not yet returned.
     has_backlog_offset: bool,
@@ -112,6 +119,9 @@ impl Timeline {
             points,
             windows: VecDeque::new(),
             ended_burst_us: 0,
+            retained_delay_us: 0,
+            sound_at_us: None,
+            has_had_silence: false,
             is_stepping: false,
             has_backlog_offset: false,
             steady_transit_us: origin.offset_us(),
@@ -172,6 +182,7 @@ impl Timeline {
             self.windows.iter_mut().take(1).for_each(|open| open.burst_us = open_burst_us);
             self.update_steady_transit();
             self.update_punctual_transit();
+            self.update_retained_delay(now_us);
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             let (opened_at_us, min_us, max_us) = (now_us, transit_us, transit_us);
             let min_input_us = transit_us;
@@ -240,6 +251,24 @@ impl Timeline {
         if lateness_us <= MAX_STREAM_SKEW_US {
             self.punctual_transit_us += lateness_us.min(WINDOW_US / SLEW_DIVISOR);
         }
+    }
+
+    /// Records whether the latest frame, which was audio, was silent.
+    pub fn record_silence(&mut self, is_silent: bool) {
+        self.has_had_silence |= is_silent;
+        self.sound_at_us = (!is_silent).then_some(self.frontier.session_us).or(self.sound_at_us);
+    }
+
+    /// Call it once for each window. The delay of an encoder's start is not retained, unless ffmpeg
+    /// may have caused it by batching silent frames.
+    fn update_retained_delay(&mut self, now_us: i64) {
+        let startup_us = (STARTUP_WINDOW_COUNT + MAX_WINDOW_COUNT) as i64 * WINDOW_US;
+        let delay_us = self.compute_delay_us();
+        let is_retained = delay_us <= MAX_RETAINED_DELAY_US
+            && self.sound_at_us.is_some_and(|time_us| now_us - time_us < WINDOW_US)
+            && (self.has_had_silence || now_us - self.origin.session_us > startup_us);
+        let slewed_us = (delay_us - WINDOW_US / SLEW_DIVISOR).max(0);
+        self.retained_delay_us = if is_retained { slewed_us } else { 0 };
     }
 
     /// Returns how far the encoder's time has fallen behind real time.
@@ -340,7 +369,7 @@ impl Timeline {
         let recurring_bursts_us = pairs.map(|(next, window)| next.burst_us.min(window.burst_us));
         let buffering_us = self.windows.iter().map(|window| window.buffering_us);
         let skew_us = recurring_bursts_us.chain(buffering_us).max().unwrap_or(0);
-        (skew_us - MAX_STREAM_SKEW_US).clamp(0, MAX_JUMP_US)
+        (skew_us - MAX_STREAM_SKEW_US).clamp(self.retained_delay_us, MAX_JUMP_US)
     }
 
     /// Returns the difference of session time and encoder time that the mapping approaches.

@@ -9,12 +9,21 @@ use bytes::Bytes;
 
 use crate::silence::MIN_RUN_US;
 
-/// The latest frames of one track, which hold only noise once a silent frame has followed them.
+/// Shorter Opus frames depend so much on their predecessors that they are loud in another order.
+const MIN_INDEPENDENT_FRAME_US: i64 = 20_000;
+/// The error at the start of a loop of such frames decays within this time.
+const MIN_DEPENDENT_LOOP_US: i64 = 100_000;
+
+/// The latest source frames of one track, which hold only noise once a silent frame has followed them.
 #[derive(Default)]
 pub(super) struct BackgroundNoise {
     frames: VecDeque<(Bytes, i64)>,
     duration_us: i64,
     next_index: usize,
+}
+
+pub(super) fn depends_on_predecessor(duration_us: i64) -> bool {
+    duration_us < MIN_INDEPENDENT_FRAME_US
 }
 
 impl BackgroundNoise {
@@ -29,12 +38,15 @@ impl BackgroundNoise {
         }
     }
 
-    /// Returns the next frame of a loop with its duration, if most of it fits into `available_us`.
-    pub fn take_frame(&mut self, available_us: i64) -> Option<(Bytes, i64)> {
-        let index = self.next_index.checked_rem(self.frames.len())?;
-        self.next_index = index + 1;
-        let frame =
-            self.frames.get(index).filter(|(_, duration_us)| *duration_us / 2 < available_us);
-        frame.cloned()
+    /// Returns the next frame of the loop with its duration.
+    pub fn peek_frame(&self) -> Option<(Bytes, i64)> {
+        let frame = self.frames.get(self.next_index.checked_rem(self.frames.len())?).cloned();
+        frame.filter(|(_, duration_us)| {
+            !depends_on_predecessor(*duration_us) || self.duration_us >= MIN_DEPENDENT_LOOP_US
+        })
+    }
+
+    pub fn advance_loop(&mut self) {
+        self.next_index = (self.next_index + 1).checked_rem(self.frames.len()).unwrap_or(0);
     }
 }

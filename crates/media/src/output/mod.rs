@@ -1,6 +1,7 @@
 //! Turns the delivered frames of some tracks into one transport stream.
 
 mod aac_encoder;
+mod audio_writer;
 mod background_noise;
 pub(crate) mod converter;
 mod decode_time;
@@ -8,6 +9,7 @@ mod filler;
 mod gain;
 mod gate;
 mod opus;
+mod sample_clock;
 mod stream;
 
 use std::time::Duration;
@@ -40,6 +42,9 @@ const CODEC_DETECTION_TIMEOUT_US: u64 = 500_000;
 /// ffmpeg ignores a stream that appears after its probe of 5 s.
 const REQUIRED_TRACK_TIMEOUT_US: u64 = 2_000_000;
 
+/// A recording pads a pause of its host up to this length with silence.
+const MAX_RECORDED_PAUSE_US: i64 = 600_000_000;
+
 /// Whole packets.
 pub struct OutputChunk {
     pub packets: Vec<u8>,
@@ -66,7 +71,7 @@ pub struct MpegTsOutput {
     next_tables_at: SessionTimestamp,
     /// Whether a track without frames joins the program as black or silence.
     pub requires_all_tracks: bool,
-    /// Whether the next keyframe starts a segment. It suits an output of one track.
+    /// Whether the next keyframe or recovery point starts a segment. It suits an output of one track.
     pub is_segment_requested: bool,
     /// In `packets`.
     segment_start: Option<SegmentStart>,
@@ -88,6 +93,18 @@ impl MpegTsOutput {
             is_segment_requested: false,
             segment_start: None,
         })
+    }
+
+    /// Returns the output for the files of one track, whose first keyframe starts a segment.
+    pub fn create_recording(kind: TrackKind) -> Self {
+        let mut output = Self::new(&[kind]).expect("one track is within the limit");
+        output.streams[0].audio.max_correction_us = MAX_RECORDED_PAUSE_US;
+        Self { is_segment_requested: true, ..output }
+    }
+
+    /// Returns whether `payload` is audio in another format than the stream's first.
+    pub fn changes_audio_format(&self, stream_index: usize, payload: &[u8]) -> bool {
+        self.streams[stream_index].audio.find_format_change(payload).is_some()
     }
 
     /// Returns the frame's codec, or why the frame is left out. If an edit has removed the

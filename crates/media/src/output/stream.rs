@@ -1,21 +1,17 @@
 //! The frames of one track of an output: its own while they may be shown, else black or silence.
 
 use bytes::Bytes;
-use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::FrameMetadata;
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::stage::is_annex_b;
 
 use super::PRESENTATION_DELAY_US;
-use super::background_noise::BackgroundNoise;
-use super::converter::{AudioConverter, AudioFormat};
+use super::audio_writer::{AudioFrame, AudioWriter};
 use super::decode_time::{DecodeTimeGenerator, MIN_INTERVAL_US};
 use super::filler::Filler;
-use super::gain::GainFilter;
 use super::gate::{EditGate, WithholdReason};
 use crate::codec::Codec;
-use crate::codec::audio::{detect_audio_codec, parse_audio_duration_us};
 use crate::codec::h264::AccessUnit;
 use crate::ingest::SourceFrame;
 
@@ -24,10 +20,6 @@ use crate::ingest::SourceFrame;
 const MAX_HOLD_US: i64 = 3_000_000;
 /// No frame is delivered later than this after its timestamp.
 const DEADLINE_US: i64 = DELIVERY_DEADLINE.as_micros() as i64;
-/// The length of an audio PES packet must fit 16 bits, with its headers.
-const MAX_AUDIO_FRAME_BYTES: usize = 64_000;
-/// Equals the compositor's limit.
-const MAX_GAIN_DB: f64 = 120.0;
 
 pub(super) struct OutputFrame {
     pub codec: Codec,
@@ -40,15 +32,10 @@ pub(super) struct OutputStream {
     index: usize,
     pub kind: TrackKind,
     gate: EditGate,
-    gain_filter: GainFilter,
-    /// A silent frame in the first format of an audio track.
-    template: Option<Bytes>,
-    converter: Option<AudioConverter>,
-    noise: BackgroundNoise,
-    /// Whether the latest frame was silent, and is in the output.
-    follows_silence: bool,
+    /// Unused for video.
+    pub audio: AudioWriter,
     decode_times: DecodeTimeGenerator,
-    /// `None` until a frame shows the track's format.
+    /// `None` until a frame shows the picture size.
     filler: Option<Filler>,
     /// The time of the next black or silent frame, unless a frame of the track precedes it.
     fill_at_us: Option<i64>,
@@ -61,8 +48,6 @@ pub(super) struct OutputStream {
     clock_lag_us: i64,
     /// The recovery point at which video has resumed, while B-frames that precede it may follow.
     recovered_at_us: Option<i64>,
-    /// The latest AAC frame. It waits for its successor, whose time its transform window covers.
-    held_frame: Option<OutputFrame>,
     pub frames: Vec<OutputFrame>,
 }
 
@@ -72,11 +57,7 @@ impl OutputStream {
             index,
             kind,
             gate: EditGate::new(kind),
-            gain_filter: GainFilter::default(),
-            template: None,
-            converter: None,
-            noise: BackgroundNoise::default(),
-            follows_silence: false,
+            audio: AudioWriter::new(),
             decode_times: DecodeTimeGenerator::default(),
             filler: None,
             fill_at_us: None,
@@ -85,7 +66,6 @@ impl OutputStream {
             newest_us: 0,
             clock_lag_us: 0,
             recovered_at_us: None,
-            held_frame: None,
             frames: Vec::new(),
         }
     }
@@ -93,7 +73,7 @@ impl OutputStream {
     /// Returns the codec, if the stream has started and its codec is known.
     pub fn find_codec(&self) -> Option<Codec> {
         let video_codec = (self.kind == TrackKind::Video).then_some(Codec::H264);
-        self.fill_at_us.and(self.filler.as_ref().map(|filler| filler.codec).or(video_codec))
+        self.fill_at_us.and(video_codec.or(self.audio.find_codec()))
     }
 
     pub fn has_output(&self) -> bool {
@@ -108,24 +88,10 @@ impl OutputStream {
     ) -> Result<Codec, WithholdReason> {
         let timestamp_us = metadata.timestamp_us.0.min(i64::MAX.cast_unsigned() / 2).cast_signed();
         self.clock_lag_us = (now_us - timestamp_us - i64::from(metadata.delay_us)).max(0);
-        if metadata.edits.removes_payload() {
-            self.silence_held_frame();
-        }
-        if self.follows_silence && !metadata.gap {
-            self.fill_omitted_time(timestamp_us);
-        }
-        // The frames before an interruption may hold speech.
-        if metadata.gap {
-            self.noise = BackgroundNoise::default();
-        }
         let result = match self.kind {
             TrackKind::Audio => self.write_audio_frame(timestamp_us, metadata, payload),
             TrackKind::Video => self.write_video_frame(timestamp_us, metadata, payload),
         };
-        self.follows_silence = metadata.silent && result.is_ok();
-        if result.is_err() {
-            self.noise = BackgroundNoise::default();
-        }
         if let Err(WithholdReason::Edited(_)) = result {
             self.hide_content(timestamp_us);
         }
@@ -142,88 +108,24 @@ impl OutputStream {
         metadata: &FrameMetadata,
         payload: &Bytes,
     ) -> Result<Codec, WithholdReason> {
-        let template = self.template.clone();
-        let conversion = AudioFormat::parse(payload).zip(template).filter(|(format, template)| {
-            format.is_decodable() && Some(*format) != AudioFormat::parse(template)
-        });
-        if let Some(mut filler) =
-            Filler::from_audio_frame(conversion.as_ref().map_or(payload, |it| &it.1))
-        {
-            self.template.get_or_insert_with(|| filler.take_frame());
-            if let Some(old) = self.filler.as_ref().filter(|old| old.codec == filler.codec)
-                && self.is_filling
-            {
-                self.fill_until(timestamp_us - old.interval_us / 2);
-            }
-            self.filler = Some(filler);
+        let result = self.audio.handle_frame(timestamp_us, metadata, payload, &mut self.gate);
+        self.take_audio_frames();
+        if result.is_ok() {
+            (self.fill_at_us, self.is_filling) = (self.audio.find_end_us(), false);
         }
-        let gains_db = metadata.edits.iter().filter_map(|edit| match edit.operation {
-            EditOperation::Gain { gain_db } => Some(gain_db),
-            _ => None,
-        });
-        let gain_db = gains_db.reduce(|first, second| first + second);
-        // A withheld frame must leave no samples in the filter or the converter.
-        let converter = self.converter.take();
-        let mut filter = std::mem::take(&mut self.gain_filter);
-        let scaled =
-            gain_db.and_then(|gain_db| filter.apply_gain(payload, gain_db.min(MAX_GAIN_DB)));
-        self.gate.admit_audio_frame(metadata, scaled.is_some())?;
-        if scaled.is_some() {
-            self.gain_filter = filter;
-        }
-        let payload = scaled.as_ref().unwrap_or(payload);
-        let codec = detect_audio_codec(payload).filter(|_| payload.len() <= MAX_AUDIO_FRAME_BYTES);
-        let codec = codec.ok_or(WithholdReason::UnsupportedPayload)?;
-        let Some((format, template)) = conversion else {
-            self.write_sound(timestamp_us, codec, payload.clone());
-            self.held_frame = self.frames.pop_if(|_| codec == Codec::Aac);
-            return Ok(codec);
-        };
-        let mut converter = (converter.filter(|it| it.is_continued_by(format, timestamp_us)))
-            .or_else(|| AudioConverter::new(format, &template))
-            .ok_or(WithholdReason::UnsupportedPayload)?;
-        let frames = converter.convert_frame(timestamp_us, payload);
-        let codec = detect_audio_codec(&template).unwrap_or(codec);
-        for (time_us, payload) in frames.ok_or(WithholdReason::UnsupportedPayload)? {
-            if time_us > self.newest_us {
-                self.write_sound(time_us, codec, payload);
-            }
-        }
-        (self.converter, self.is_filling) = (Some(converter), false);
-        Ok(codec)
+        result
     }
 
+    fn take_audio_frames(&mut self) {
+        for AudioFrame { timestamp_us, codec, payload } in std::mem::take(&mut self.audio.frames) {
+            self.write_frame(timestamp_us, codec, true, payload);
+        }
+    }
+
+    #[cfg(test)]
     pub fn release_held_frame(&mut self) {
-        self.frames.extend(self.held_frame.take());
-    }
-
-    /// A decoder would play the start of a muted frame from the second half of the held one.
-    fn silence_held_frame(&mut self) {
-        if let Some(OutputFrame { frame, .. }) = &mut self.held_frame {
-            match Filler::from_audio_frame(&frame.payload) {
-                Some(mut filler) => frame.payload = filler.take_frame(),
-                None => self.held_frame = None,
-            }
-            self.noise = BackgroundNoise::default();
-        }
-    }
-
-    /// Continues the noise of a silent frame up to the next frame, which is at `end_us`.
-    fn fill_omitted_time(&mut self, end_us: i64) {
-        while let Some(time_us) = self.fill_at_us.filter(|time_us| end_us - time_us <= DEADLINE_US)
-            && let Some((payload, duration_us)) = self.noise.take_frame(end_us - time_us)
-            && let Some(codec) = detect_audio_codec(&payload)
-        {
-            self.write_frame(time_us, codec, true, payload);
-            self.fill_at_us = Some(time_us + duration_us);
-        }
-    }
-
-    fn write_sound(&mut self, timestamp_us: i64, codec: Codec, payload: Bytes) {
-        let duration_us = parse_audio_duration_us(&payload).unwrap_or(0);
-        self.noise.record_frame(&payload, duration_us.max(1));
-        self.write_frame(timestamp_us, codec, true, payload);
-        (self.fill_at_us, self.is_filling) = (Some(self.newest_us + duration_us), false);
+        self.audio.release_held_frame();
+        self.take_audio_frames();
     }
 
     fn write_video_frame(
@@ -261,7 +163,8 @@ impl OutputStream {
             self.decode_times.handle_keyframe(format.reorder_depth);
         }
         let payload = access_unit.to_annex_b().into();
-        self.write_frame(timestamp_us, Codec::H264, format.is_some(), payload);
+        let is_random_access = format.is_some() || recovery_format.is_some();
+        self.write_frame(timestamp_us, Codec::H264, is_random_access, payload);
         (self.fill_at_us, self.is_filling) = (Some(self.newest_us + MAX_HOLD_US), false);
         self.may_hold = true;
         Ok(Codec::H264)
@@ -309,27 +212,39 @@ impl OutputStream {
         }
     }
 
-    /// Gives a stream that has started without a known format the default one.
+    /// Gives an audio stream that has started without a known format the default one.
     pub fn assume_format(&mut self) {
-        if self.fill_at_us.is_some() && self.filler.is_none() {
-            let filler = self.filler.insert(Filler::create_default(self.kind));
-            self.template = (self.kind == TrackKind::Audio).then(|| filler.take_frame());
+        if self.fill_at_us.is_some() {
+            self.audio.assume_format();
         }
     }
 
     fn fill_until(&mut self, end_us: i64) {
+        match self.kind {
+            TrackKind::Audio => self.fill_audio_until(end_us),
+            TrackKind::Video => self.fill_video_until(end_us),
+        }
+    }
+
+    fn fill_audio_until(&mut self, end_us: i64) {
+        let Some(start_us) = self.fill_at_us.filter(|time_us| *time_us <= end_us) else { return };
+        self.audio.fill_until(start_us, end_us);
+        self.take_audio_frames();
+        if let Some(time_us) = self.audio.find_end_us() {
+            (self.fill_at_us, self.is_filling) = (Some(time_us), true);
+        }
+    }
+
+    fn fill_video_until(&mut self, end_us: i64) {
         while let Some(fill_at_us) = self.fill_at_us.filter(|time_us| *time_us <= end_us) {
-            if self.kind == TrackKind::Video {
-                self.assume_format();
-                self.gate.handle_black_picture();
-                self.decode_times.handle_keyframe(0);
-            }
-            let Some(filler) = &mut self.filler else { return };
+            self.gate.handle_black_picture();
+            self.decode_times.handle_keyframe(0);
+            let filler = self.filler.get_or_insert_with(|| Filler::create_default(self.kind));
             // A reader that has stalled gets no backlog.
             let time_us = if end_us - fill_at_us > DEADLINE_US { end_us } else { fill_at_us };
             (self.fill_at_us, self.is_filling) = (Some(time_us + filler.interval_us), true);
-            let (codec, payload) = (filler.codec, filler.take_frame());
-            self.write_frame(time_us, codec, true, payload);
+            let payload = filler.take_frame();
+            self.write_frame(time_us, Codec::H264, true, payload);
         }
     }
 
@@ -340,7 +255,6 @@ impl OutputStream {
         let presentation_time_us = time_us.max(decode_time_us);
         let frame =
             SourceFrame { stream_index: self.index, presentation_time_us, decode_time_us, payload };
-        self.release_held_frame();
         self.frames.push(OutputFrame { codec, keyframe, frame });
     }
 }

@@ -398,3 +398,24 @@ fn a_time_that_steps_back_is_verified_only_if_it_restarts() {
     assert!(!track.send_frames(50..55, 55).is_verified);
     assert!(track.send_frames(1..5, 109).is_verified);
 }
+
+#[test]
+fn the_delay_of_batched_silence_ends_without_cutting_the_next_speech() {
+    let mut pipeline = IngestPipeline::default();
+    pipeline.set_streams(&[Codec::Opus.into()], SessionTimestamp(0));
+    let mut shifts_us = Vec::new();
+    for time_us in (0..60 * SECOND_US).step_by(20_000) {
+        // Digital silence comes in batches, and the later room noise does not.
+        let is_batched = (5..8).contains(&(time_us / SECOND_US));
+        let batch_end_us = time_us.next_multiple_of(280_000).min(8 * SECOND_US);
+        let arrival_us = if is_batched { batch_end_us } else { time_us };
+        let now = SessionTimestamp(SESSION_START_US + arrival_us);
+        let frame = build_frame(0, time_us.cast_signed(), build_payload(Codec::Opus, 1));
+        let timestamp = pipeline.handle_frame(now, frame).unwrap().unwrap().timestamp;
+        pipeline.handle_silence(0, is_batched || time_us >= 50 * SECOND_US);
+        shifts_us.push((timestamp.0 - SESSION_START_US).cast_signed() - time_us.cast_signed());
+    }
+    assert!(shifts_us[400] > 100_000 && shifts_us[2_700] == 0);
+    let max_step_us = shifts_us[400..2_500].windows(2).map(|it| it[0] - it[1]).max();
+    assert!(max_step_us <= Some(40), "max_step_us={max_step_us:?}");
+}
