@@ -174,13 +174,20 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
             () = sleep_until(clock.to_instant(policy.poll_timeout())) => continue,
         };
         let result = match outcome {
+            // The list stops a replica that has returned to an image from before its retirement.
+            Ok(mut connection) if !replicas.is_eligible(&url) => {
+                send_replica_list(&mut connection.socket, &replicas).await.ok();
+                Err(anyhow!("the replica is retired, and a current one has answered recently"))
+            }
             Ok(mut connection) => {
+                let is_retired = replicas.is_retired(&url);
                 attempts.clear();
                 policy.handle_connected(clock.now());
                 has_several_sites |= connection.has_several_sites;
                 let mut search_interval = MIN_SEARCH_INTERVAL;
                 let result = loop {
-                    let search = find_nearer_replica(&url, &urls, &connector, &mut search_interval);
+                    let search =
+                        find_nearer_replica(&url, &replicas, &connector, &mut search_interval);
                     connection = tokio::select! {
                         result = exchange_messages(connection, &replicas, &events) => break result,
                         nearer = Box::pin(search), if has_several_sites => nearer,
@@ -191,6 +198,9 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
                         return;
                     }
                 };
+                if !is_retired {
+                    replicas.record_contact();
+                }
                 let current = replicas.list_control_urls();
                 if current.urls != urls {
                     DirectorUrls { urls, pin } = current;
@@ -219,14 +229,15 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
 /// Returns a connection to a replica that serves hosts and is nearer than the one at `current_url`.
 async fn find_nearer_replica(
     current_url: &Url,
-    urls: &[Url],
+    replicas: &KnownReplicas,
     connector: &Connector,
     search_interval: &mut Duration,
 ) -> OpenConnection {
     loop {
         sleep(search_interval.mul_f64(rand::random_range(0.5..1.5))).await;
         *search_interval = MAX_SEARCH_INTERVAL.min(2 * *search_interval);
-        let probes = urls.iter().map(async |url| {
+        let urls = replicas.list_control_urls().urls;
+        let probes = urls.iter().filter(|url| !replicas.is_retired(url)).map(async |url| {
             let connection = open_control_connection(url, connector.clone()).await.ok()?;
             connection.has_several_sites.then_some(connection)
         });
@@ -304,16 +315,24 @@ async fn open_websocket<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
     Ok(timeout(connect_timeout, attempt).await??)
 }
 
+async fn send_replica_list(
+    socket: &mut ControlConnection,
+    replicas: &KnownReplicas,
+) -> anyhow::Result<()> {
+    if let Some(list) = replicas.get_list() {
+        let message = Message::binary(encode_wire(&HostMessage::Replicas(list)));
+        timeout(SEND_TIMEOUT, socket.send(message)).await??;
+    }
+    Ok(())
+}
+
 /// Returns `Ok` if the driver ended a connection on which the replica had responded.
 async fn exchange_messages(
     OpenConnection { socket: mut connection, has_new_bytes, connect_duration, .. }: OpenConnection,
     replicas: &KnownReplicas,
     events: &mpsc::Sender<TaskEvent>,
 ) -> anyhow::Result<()> {
-    if let Some(list) = replicas.get_list() {
-        let message = Message::binary(encode_wire(&HostMessage::Replicas(list)));
-        timeout(SEND_TIMEOUT, connection.send(message)).await??;
-    }
+    send_replica_list(&mut connection, replicas).await?;
     let (sender, mut outgoing) = mpsc::channel(OUTGOING_QUEUE_LENGTH);
     events.send(TaskEvent::Connected(sender, connect_duration)).await?;
     let mut has_response = false;

@@ -2,15 +2,22 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use trackmesh_protocol::control::ReplicaList;
 use trackmesh_protocol::invitation::Invitation;
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_support::{DirectorUrls, read_text_file, write_secret_file};
+use url::Url;
 
 use crate::director_link::parse_control_urls;
+
+/// A restore at retired addresses may be a drill. It counts only once no listed replica has answered
+/// for this time, which exceeds a restart of the group.
+const RETIRED_REPLICA_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct StoredList {
@@ -27,6 +34,7 @@ struct Shared {
     file: Option<PathBuf>,
     list: Mutex<Option<ReplicaList>>,
     write_lock: Mutex<()>,
+    last_contact: Mutex<Instant>,
 }
 
 impl KnownReplicas {
@@ -43,12 +51,12 @@ impl KnownReplicas {
             })
             .map(|stored| stored.list);
         let (invitation, list) = (invitation.clone(), Mutex::new(list));
-        Ok(Self(Arc::new(Shared { invitation, file, list, write_lock: Mutex::default() })))
+        let (write_lock, last_contact) = (Mutex::default(), Mutex::new(Instant::now()));
+        Ok(Self(Arc::new(Shared { invitation, file, list, write_lock, last_contact })))
     }
 
     pub fn list_base_urls(&self) -> Vec<String> {
-        let Shared { invitation, file, .. } = &*self.0;
-        let listed_urls = self.get_list().filter(|_| file.is_some()).map(|list| list.urls);
+        let (invitation, listed_urls) = (&self.0.invitation, self.find_listed_urls());
         let urls = invitation.director_urls.iter().chain(listed_urls.iter().flatten());
         Some(urls.unique().cloned().collect_vec())
             .filter(|urls| parse_control_urls(urls).is_ok())
@@ -57,6 +65,31 @@ impl KnownReplicas {
 
     pub(crate) fn list_control_urls(&self) -> DirectorUrls {
         parse_control_urls(&self.list_base_urls()).expect("`open` has parsed the invitation's URLs")
+    }
+
+    /// Omits the retired replicas, unless the listed ones are unreachable.
+    pub(crate) fn list_eligible_urls(&self) -> Vec<String> {
+        let last_contact = *self.0.last_contact.lock().unwrap_or_else(PoisonError::into_inner);
+        (self.find_listed_urls().filter(|_| last_contact.elapsed() < RETIRED_REPLICA_DELAY))
+            .unwrap_or_else(|| self.list_base_urls())
+    }
+
+    pub(crate) fn is_eligible(&self, control_url: &Url) -> bool {
+        contains_control_url(&self.list_eligible_urls(), control_url)
+    }
+
+    pub(crate) fn is_retired(&self, control_url: &Url) -> bool {
+        self.find_listed_urls().is_some_and(|urls| !contains_control_url(&urls, control_url))
+    }
+
+    /// Call it whenever a listed replica has answered.
+    pub(crate) fn record_contact(&self) {
+        *self.0.last_contact.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+    }
+
+    fn find_listed_urls(&self) -> Option<Vec<String>> {
+        let urls = self.get_list().filter(|_| self.0.file.is_some())?.urls;
+        parse_control_urls(&urls).is_ok().then_some(urls)
     }
 
     pub(crate) fn get_list(&self) -> Option<ReplicaList> {
@@ -78,5 +111,40 @@ impl KnownReplicas {
                 tracing::warn!("a restart will forget the later replicas: {error:#}");
             }
         });
+    }
+}
+
+fn contains_control_url(base_urls: &[String], control_url: &Url) -> bool {
+    parse_control_urls(base_urls).is_ok_and(|parsed| parsed.urls.contains(control_url))
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_protocol::keys::Secret;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_retired_replica_is_eligible_only_while_no_listed_one_answers() {
+        let [retired, listed] = [1, 2].map(|port| format!("http://127.0.0.1:{port}"));
+        let invitation = Invitation {
+            director_urls: vec![retired.clone()],
+            session: "show".into(),
+            host: "aoi".into(),
+            secret: Secret("secret".into()),
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("replicas");
+        let replicas = KnownReplicas::open(&invitation, Some(file)).unwrap();
+        let retired_url = replicas.list_control_urls().urls.remove(0);
+        assert!(replicas.is_eligible(&retired_url));
+        replicas.set_list(ReplicaList { urls: vec![listed.clone()], proof: Vec::new() });
+        for _ in 0..3 {
+            replicas.record_contact();
+            tokio::time::advance(RETIRED_REPLICA_DELAY / 2).await;
+            assert!(!replicas.is_eligible(&retired_url));
+        }
+        tokio::time::advance(RETIRED_REPLICA_DELAY / 2).await;
+        assert_eq!(replicas.list_eligible_urls(), [retired, listed]);
     }
 }

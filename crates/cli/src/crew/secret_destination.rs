@@ -1,5 +1,6 @@
 //! The `--output-file` of the commands that issue a secret, which a director cannot show again.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{fs, io};
@@ -11,6 +12,9 @@ use trackmesh_protocol::keys::Secret;
 use trackmesh_support::{check_replaceable_file, create_secret_file, write_secret_file};
 
 use super::output::Output;
+
+/// Exceeds the blocks of a secret and of the backup of the earlier one.
+const RESERVED_BYTES: usize = 32 << 10;
 
 #[derive(Args)]
 pub(super) struct SecretDestination {
@@ -71,7 +75,10 @@ fn check_writable_path(path: &Path) -> anyhow::Result<()> {
     let target = std::path::absolute(resolve_target(path)?)?;
     ensure!(target.is_file() || !target.exists(), "it must be a regular file or a link to one");
     let directory = target.parent().unwrap_or(&target);
-    fs::create_dir_all(directory).and_then(|()| tempfile::tempfile_in(directory))?;
+    fs::create_dir_all(directory)?;
+    // An empty file needs no block, so it can be created on a full disk.
+    let mut file = tempfile::tempfile_in(directory)?;
+    file.write_all(&[b'\n'; RESERVED_BYTES]).and_then(|()| file.sync_all())?;
     Ok(())
 }
 

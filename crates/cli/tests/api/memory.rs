@@ -49,7 +49,25 @@ async fn unread_responses_count_against_their_token() {
     let get_status =
         async |path| send_request(cluster.build_request(Method::GET, path, &token)).await.0;
     assert_eq!([get_status("manifest").await, get_status("edits").await], [429, 200]);
-    cluster.get_json("manifest").await;
+    // The report of 380 subscriptions exceeds the size that is never refused.
+    let names = Vec::from_iter((0..20).map(|index| format!("guest-{index}")));
+    let mut operations = Vec::new();
+    for (index, name) in names.iter().enumerate() {
+        let track = format!("{name}/voice");
+        operations.push(json!({"op": "add_host", "host": name}));
+        operations.push(
+            json!({"op": "add_track", "track": track, "kind": "audio", "bitrate_bps": 64000}),
+        );
+        for other in &names[..index] {
+            operations.push(json!({"op": "subscribe", "host": other, "track": track}));
+            operations
+                .push(json!({"op": "subscribe", "host": name, "track": format!("{other}/voice")}));
+        }
+    }
+    assert_eq!(cluster.post_body("changes", json!({"operations": operations})).await.0, 200);
+    let take = cluster.build_request(Method::POST, "scenes/finale/take?report=true", &token);
+    let (status, result) = send_request(take).await;
+    assert_eq!((status, &result["version"]), (200, &cluster.get_json("manifest").await["version"]));
     drop(streams);
     wait_until(async || get_status("manifest").await == 200).await;
 }

@@ -85,3 +85,20 @@ fn a_report_replaces_only_an_html_page() {
         assert_eq!(errors.contains("is not an HTML page"), is_refused, "errors={errors}");
     }
 }
+
+/// The limit on the size of a file stands in for a full disk.
+#[cfg(unix)]
+#[tokio::test]
+async fn no_secret_is_issued_if_its_file_can_be_created_but_not_written() {
+    let cluster = Cluster::start().await;
+    let script =
+        r#"trap '' XFSZ; ulimit -f 0; exec "$0" session tokens create mika --output-file=token"#;
+    let output =
+        (std::process::Command::new("sh").args(["-c", script, crate::fixture::EXECUTABLE]))
+            .current_dir(&cluster.directory)
+            .env("TRACKMESH_CLUSTER", "cluster.json")
+            .output()
+            .unwrap();
+    assert_eq!(output.status.code(), Some(1), "output={output:?}");
+    assert!(!cluster.run_text(&["session", "tokens"]).contains("mika"));
+}

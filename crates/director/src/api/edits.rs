@@ -4,10 +4,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::{Extension, Json};
 use tokio::time::Instant;
 use trackmesh_director_core::{
     Action, CommandError, EditRecord, EditTarget, Response, Session, SessionId,
@@ -21,6 +21,7 @@ use trackmesh_protocol::validation::InvalidValue;
 use super::ApiState;
 use super::access::{CrewAccess, SessionAccess, SessionPath};
 use super::idempotency::IdempotencyKey;
+use super::memory::SavedResult;
 use super::problem::convert_error;
 
 /// Longer than the leader takes to settle an edit whose publisher has failed.
@@ -50,7 +51,7 @@ pub(super) async fn submit_edit(
     CrewAccess(access): CrewAccess,
     key: IdempotencyKey,
     ApiJson(edit): ApiJson<EditRequest>,
-) -> Result<(StatusCode, Json<EditView>), Problem> {
+) -> Result<(StatusCode, Extension<SavedResult>, Json<EditView>), Problem> {
     let token_hash = access.caller.stored_hash;
     let action = Action::SubmitEdit {
         request: key.into_crew_request(access),
@@ -73,7 +74,8 @@ pub(super) async fn submit_edit(
     };
     // A session that has ended meanwhile has no tracks.
     let session = api.consensus.read_local(|state| state.get_session(session).cloned());
-    Ok((status, Json(describe_edit(&session.unwrap_or_default(), &record))))
+    let view = describe_edit(&session.unwrap_or_default(), &record);
+    Ok((status, SavedResult::new(&view), Json(view)))
 }
 
 /// States that no replaced or removed process of a host runs, so that it keeps no edit `indeterminate`.

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request, State};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use trackmesh_director_core::{
     Action, ChangeRecord, CrewRequest, DirectorState, Preview, Response, Session,
@@ -20,12 +20,15 @@ use utoipa::IntoParams;
 use super::ApiState;
 use super::access::{CrewAccess, SessionAccess, SessionPath};
 use super::idempotency::IdempotencyKey;
+use super::memory::SavedResult;
 use super::plan::describe_plan;
 use super::problem::convert_error;
 
 const DEFAULT_HISTORY_LIMIT: usize = 100;
 /// A saved change is answered without its report after this time.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+type ChangeReply = (Option<Extension<SavedResult>>, Json<ChangeResponse>);
 
 /// Unknown parameters are refused, so that a misspelled `dry_run` does not save the change.
 #[derive(Default, Deserialize, IntoParams)]
@@ -68,7 +71,7 @@ pub(super) async fn submit_change(
     ApiQuery(query): ApiQuery<ChangeQuery>,
     key: IdempotencyKey,
     request: Request,
-) -> Result<Json<ChangeResponse>, Problem> {
+) -> Result<ChangeReply, Problem> {
     let declared_bytes = request.body().size_hint().lower();
     if let Err(error) = api.driver.check_rate_limit(&access.session, declared_bytes).await {
         discard_body(request.into_body().into_data_stream()).await;
@@ -93,13 +96,13 @@ async fn process_change(
     key: IdempotencyKey,
     body_bytes: usize,
     change: impl Future<Output = Result<ChangeRequest, Problem>>,
-) -> Result<Json<ChangeResponse>, Problem> {
+) -> Result<ChangeReply, Problem> {
     let permit = api.driver.admit_change(&access.session, body_bytes).await?;
     let change = change.await?;
     if query.dry_run {
         drop(permit);
         let session = access.read_session(api).await?;
-        return preview_change(api, session, Some(change)).await.map(Json);
+        return Ok((None, Json(preview_change(api, session, Some(change)).await?)));
     }
     let (token_hash, session) = (access.caller.stored_hash, access.session.clone());
     let action = Action::ChangeManifest {
@@ -118,10 +121,11 @@ async fn process_change(
         Response::Changed { version } => {
             drop(permit);
             let report = if query.report { report_saved_change(api, &session).await } else { None };
-            Ok(Json(ChangeResponse { version, ..report.unwrap_or_default() }))
+            let result = SavedResult::new(&ChangeResponse { version, ..ChangeResponse::default() });
+            Ok((Some(result), Json(ChangeResponse { version, ..report.unwrap_or_default() })))
         }
         Response::ChangedEndedSession { version } => {
-            Ok(Json(ChangeResponse { version, session_ended: true, ..ChangeResponse::default() }))
+            Ok((None, Json(ChangeResponse { version, session_ended: true, ..Default::default() })))
         }
         response => unreachable!("ChangeManifest returned response={response:?}"),
     }
@@ -138,7 +142,7 @@ pub(super) async fn take_scene(
     ApiQuery(query): ApiQuery<ChangeQuery>,
     key: IdempotencyKey,
     _: NoBody,
-) -> Result<Json<ChangeResponse>, Problem> {
+) -> Result<ChangeReply, Problem> {
     let change = ChangeRequest::from(vec![Operation::TakeScene { name }]);
     process_change(&api, access, query, key, 0, async { Ok(change) }).await
 }

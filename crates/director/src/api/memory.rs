@@ -3,13 +3,16 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
+use axum::http::header::CONTENT_LENGTH;
 use axum::middleware::Next;
 use axum::response::Response;
 use futures_util::StreamExt;
 use parking_lot::Mutex;
+use serde::Serialize;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{BodyMeter, get_bearer_token};
 use trackmesh_protocol::keys::SecretHash;
@@ -20,12 +23,23 @@ const BUDGET_BYTES: usize = 512 << 20;
 /// A token gets more while it holds less than the free part of the budget divided by this. It may
 /// always hold one body, so no other token can lock it out.
 const FREE_SHARE_DIVISOR: usize = 8;
-/// A body up to this size is never refused, so edits and the results of writes always pass. The
-/// limit on connections bounds their sum.
+/// A body up to this size is never refused, so edits always pass. The limit on connections bounds
+/// their sum.
 const MAX_UNMETERED_BYTES: usize = 16 << 10;
 
 /// The hash of a valid bearer token. All requests without one share `None`.
 type TokenKey = Option<[u8; 32]>;
+
+/// Marks the response to a saved write, which no error may replace. Above the token's limit, this
+/// short form of its body is sent.
+#[derive(Clone)]
+pub(super) struct SavedResult(Bytes);
+
+impl SavedResult {
+    pub fn new(result: &impl Serialize) -> Extension<Self> {
+        Extension(Self(serde_json::to_vec(result).expect("the result is JSON").into()))
+    }
+}
 
 #[derive(Clone, Default)]
 pub(super) struct MemoryBudget(Arc<Mutex<Usage>>);
@@ -115,12 +129,18 @@ pub(super) async fn meter_bodies(
     let reservation = Mutex::new(budget.create_reservation(token));
     let meter = BodyMeter(Arc::new(move |byte_count| reservation.lock().resize_to(byte_count)));
     request.extensions_mut().insert(meter.clone());
-    let (parts, body) = next.run(request).await.into_parts();
+    let (mut parts, body) = next.run(request).await.into_parts();
     drop(meter);
     let body = if body.size_hint().exact().is_some() {
         let bytes = axum::body::to_bytes(body, usize::MAX).await;
         let bytes = bytes.map_err(|error| Problem::new(500, "internal_error", error))?;
-        Body::from(budget.meter_bytes(token, bytes)?)
+        Body::from(match (budget.meter_bytes(token, bytes), parts.extensions.remove()) {
+            (Err(_), Some(SavedResult(bytes))) => {
+                parts.headers.remove(CONTENT_LENGTH);
+                bytes
+            }
+            (metered, _) => metered?,
+        })
     } else {
         // An event above the limit ends its feed, whose reader then reconnects.
         let meter_chunk = move |chunk| budget.meter_bytes(token, chunk).map_err(axum::Error::new);

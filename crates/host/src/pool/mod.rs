@@ -73,14 +73,15 @@ async fn follow_assignments(
     let (mut timer, mut warnings) = (interval(HEARTBEAT_INTERVAL), WarningThrottle::default());
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let urls = replicas.list_base_urls();
+        let urls = replicas.list_eligible_urls();
         let client = DirectorClient::new(&urls, options.credential.secret.clone())?
             .with_timeout(HEARTBEAT_TIMEOUT);
-        while replicas.list_base_urls() == urls {
+        while replicas.list_eligible_urls() == urls {
             timer.tick().await;
             machine.remove_stopped_hosts()?;
             match client.submit_heartbeat(&heartbeat).await {
                 Ok(response) => {
+                    replicas.record_contact();
                     response.replicas.into_iter().for_each(|list| replicas.set_list(list));
                     machine.apply_assignments(response.assignments).await;
                 }
