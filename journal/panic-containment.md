@@ -14,6 +14,24 @@ Both are fixed at their causes. This entry is about the next such defect, which 
 
 A guard surrounds only work whose state is discarded: a planner run, a dry run, the trial of a command, and audio and video libraries.
 
+## Commands
+
+The leader applies each command to a copy of its state before it appends the entry, and refuses one that panics. The copy shares its memory with the state.
+That doubles the leader's cost of applying. In the development build, for a session of 40 hosts and 800 subscriptions:
+
+| Command | Trial |
+|---|--:|
+| Edit | 3 µs |
+| Join | 17 µs |
+| One subscription | 49 µs |
+| Plan of all subscriptions | 129 µs |
+| Change of all subscriptions | 846 µs |
+
+At the peak of 450 entries a second, that is 2% of a core if the mean is that of the small change. A surge of 4,000 joins adds about 70 ms.
+
+The trial sees the applied state, so a panic that needs an entry which is still uncommitted escapes it. Trying commands in log order would serialize them on a second thread.
+The end of a session is not tried, because it notifies the readers of every copy.
+
 A committed entry that panics still aborts. Skipping it would let a corrected release replay the log to another state.
 
 ## Loops

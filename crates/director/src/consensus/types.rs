@@ -15,7 +15,7 @@ use super::byte_stream::ByteStream;
 pub trait ReplicatedState:
     Default + Clone + Serialize + DeserializeOwned + Send + Sync + 'static
 {
-    type Command: Serialize + DeserializeOwned + Send + Sync;
+    type Command: Clone + Serialize + DeserializeOwned + Send + Sync;
     type Response: Serialize + DeserializeOwned + Send;
     /// A notification for [`Consensus::subscribe_updates`](super::Consensus::subscribe_updates).
     type Update: Clone + Send + 'static;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use anyhow::anyhow;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, Stream, TryFutureExt, TryStreamExt, stream};
@@ -17,6 +18,7 @@ use tokio::sync::broadcast;
 use tokio::time::Instant;
 use tokio_util::task::task_tracker::{TaskTracker, TaskTrackerToken};
 use trackmesh_protocol::codec::{decode, encode_stored, write_stored};
+use trackmesh_protocol::panic_guard::catch_panic;
 
 use super::disk::{BlockingExecutor, run_blocking};
 use super::snapshot_store::{SnapshotStore, StoredSnapshot};
@@ -166,14 +168,22 @@ impl<S: ReplicatedState> StateMachine<S> {
         Ok(encoded_response)
     }
 
-    /// Fails unless `command` can be decoded. Keeps the result for [`Self::apply_entry`], whose one
-    /// thread limits the rate of a surge.
+    /// Fails unless `command` can be decoded, and applied to a copy of the state without a panic.
+    /// Keeps the decoded command for [`Self::apply_entry`], whose one thread limits the rate of a surge.
     pub async fn prepare_command(&self, command: EncodedCommand) -> io::Result<()> {
         let is_large = command.is_large();
-        let decode_command = move || Ok((decode(&command.0)?, command));
+        let mut state = self.read_state(S::clone);
+        let check_command = move || {
+            let decoded: S::Command = decode(&command.0)?;
+            if !S::affects_clones(&decoded) {
+                catch_panic(|| drop(state.apply_command(decoded.clone())))
+                    .map_err(|error| anyhow!("the {command} would stop the replicas: {error}"))?;
+            }
+            Ok((decoded, command))
+        };
         let prepared = match is_large {
-            true => run_blocking(&*self.executor, decode_command).await?,
-            false => decode_command().map_err(io::Error::other)?,
+            true => run_blocking(&*self.executor, check_command).await?,
+            false => check_command().map_err(io::Error::other)?,
         };
         let mut commands = self.prepared_commands.lock();
         commands.retain(|(_, encoded)| !(is_large && encoded.is_large()));

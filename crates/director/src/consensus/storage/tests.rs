@@ -250,3 +250,28 @@ fn a_move_whose_last_rename_fails_leaves_no_file_that_blocks_its_repetition() {
     super::Disk::move_files(source.path(), target.path()).unwrap_err();
     assert!(!super::Disk::exists_in(target.path()));
 }
+
+#[test]
+fn a_command_that_would_panic_is_refused_and_no_trial_changes_the_state() {
+    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+    struct QuotientSum(u64);
+    impl crate::consensus::ReplicatedState for QuotientSum {
+        type Command = u64;
+        type Response = ();
+        type Update = ();
+
+        fn apply_command(&mut self, divisor: u64) -> ((), Vec<()>) {
+            self.0 += 12 / divisor;
+            ((), Vec::new())
+        }
+    }
+    run_with_virtual_time(0, async {
+        let disk = SimulatedDisk::default().open_databases(&SharedRng::new(0));
+        let (_, machine) = disk.load_stores::<QuotientSum>("group", ReplicaId(1)).unwrap();
+        let error = machine.prepare_command(EncodedCommand::new(&0_u64)).await.unwrap_err();
+        let expected = "the command of 1 bytes would stop the replicas: attempt to divide by zero";
+        assert_eq!(error.to_string(), expected);
+        machine.prepare_command(EncodedCommand::new(&4_u64)).await.unwrap();
+        assert_eq!(machine.read_state(|sum| sum.0), 0);
+    });
+}
