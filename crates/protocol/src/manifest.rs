@@ -106,9 +106,8 @@ pub struct Host {
 impl Host {
     /// Returns whether the two hosts may learn each other's addresses and open a link.
     pub fn may_link_to(&self, other: &Host) -> bool {
-        !(self.private || other.private)
-            || self.role == HostRole::Relay
-            || other.role == HostRole::Relay
+        (!self.private || other.role == HostRole::Relay)
+            && (!other.private || self.role == HostRole::Relay)
     }
 }
 

@@ -403,3 +403,20 @@ fn a_host_of_another_release_is_recorded_until_it_joins() {
     assert_eq!(replica.get_session().get_other_release(HostId(0)), None);
     assert_eq!(report(&replica, hash), None);
 }
+
+#[test]
+fn only_relay_nodes_learn_the_address_of_a_private_host_whatever_its_role() {
+    let mut replica = Replica::new(1);
+    replica.change_manifest(serde_json::json!([
+        {"op": "add_host", "host": "h1", "private": true},
+        {"op": "add_host", "host": "h2", "role": "relay"},
+        {"op": "add_host", "host": "h3", "role": "relay", "private": true},
+    ]));
+    (1..4).for_each(|index| replica.invite_host(index));
+    (0..4).for_each(|index| _ = replica.connect_host(&create_join(index, 0)).unwrap());
+    let peers = [0, 1, 2, 3].map(|index| {
+        let snapshot = super::visibility::build_snapshot(replica.get_session(), HostId(index));
+        Vec::from_iter(snapshot.peers.keys().map(|id| id.0).filter(|id| *id != index))
+    });
+    assert_eq!(peers, [vec![2], vec![2], vec![0, 1, 3], vec![2]]);
+}
