@@ -18,6 +18,8 @@ Two cases cannot be decided. If all hosts are silent, they may be cut off from t
 nothing changes. If the only reporting host reaches nobody, the others are declared down after 5 s,
 although they might still be running.
 
+[The link graph](link-graph.md) has since replaced the verdicts that were made one at a time.
+
 ## Planning without all measurements
 
 | Option for a host that is up but silent | Consequence |

@@ -294,6 +294,8 @@ pub enum MemberChange {
     RenewPublisher {
         ended: Incarnation,
     },
+    /// A renewed publisher that is still down reports again, so it can decide edits.
+    PublisherAvailable,
 }
 
 /// Keeps hosts' addresses out of logs.
@@ -306,6 +308,7 @@ impl std::fmt::Debug for MemberChange {
             Self::Left(timestamps) => timestamps.fmt(formatter),
             Self::PredecessorFenced(ended) => write!(formatter, "PredecessorFenced({ended})"),
             Self::RenewPublisher { ended } => write!(formatter, "RenewPublisher({ended})"),
+            Self::PublisherAvailable => write!(formatter, "PublisherAvailable"),
         }
     }
 }

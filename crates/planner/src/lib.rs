@@ -19,6 +19,7 @@ use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::plan::{Degradation, DegradationState, Plan};
 
+pub use budget::compute_budget_bps;
 pub use host_load::{HostLoad, compute_host_loads};
 pub use planning::{plan_session, plan_without_improvements};
 pub use renditions::{list_usable_renditions, select_target_rendition};

@@ -29,7 +29,7 @@ const MAX_QUERY_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the queries about edits whose publisher may still answer. Each costs every host's uplink.
 const EARLY_QUERIES_PER_SECOND: u32 = 20;
 /// A publisher that stays down for this long with a pending edit loses the incarnation under which
-/// it publishes. It keeps its links and subscriptions.
+/// it publishes, unless it still reports and so can answer. It keeps its links and subscriptions.
 const EXPIRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reports of a verdict that was proposed within this time are duplicates.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -222,8 +222,10 @@ impl EditSettlement {
                 && let Some(publisher) = hosts.get(&record.publisher)
                 && !publisher.is_up
             {
-                if now < publisher.status_since + EXPIRY_TIMEOUT {
-                    expires_at = publisher.status_since + EXPIRY_TIMEOUT;
+                let time =
+                    (publisher.status_since + EXPIRY_TIMEOUT).max(publisher.get_contact_expiry());
+                if now < time {
+                    expires_at = time;
                 } else {
                     expired_publishers
                         .insert(record.publisher, (publisher.incarnation, record.edit.incarnation));

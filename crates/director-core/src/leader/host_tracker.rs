@@ -12,6 +12,8 @@ use crate::{Member, MemberStatus};
 
 /// A measurement is stale after this time, which spans two periodic reports.
 pub(super) const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A host that runs and reaches a director reports within this time.
+const REPORT_DEADLINE: Duration = Duration::from_secs(3);
 /// The planner does not see a shorter outage of a link. If the cause is a failed host, that is
 /// declared down sooner.
 const MIN_LINK_OUTAGE: Duration = Duration::from_secs(1);
@@ -84,6 +86,12 @@ impl HostTracker {
 
     pub fn is_reporting(&self, now: MonotonicTime) -> bool {
         self.get_fresh_measurement(now).is_some()
+    }
+
+    /// Returns until when a report since the latest status change shows that the host reaches a director.
+    pub fn get_contact_expiry(&self) -> MonotonicTime {
+        let has_reported = self.measured_at > self.status_since;
+        if has_reported { self.measured_at + REPORT_DEADLINE } else { MonotonicTime::MIN }
     }
 
     pub fn get_fresh_link(&self, now: MonotonicTime, peer: HostId) -> Option<LinkMeasurement> {

@@ -1,14 +1,13 @@
 //! Decides from the neighbors' measurements which hosts are up. See `journal/host-liveness.md`.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::host_tracker::{HostTracker, HostTrackers, REPORT_TIMEOUT};
+use super::link_graph::{ACKNOWLEDGMENT_TIMEOUT, GraphNode, LinkGraph};
 use crate::Session;
 
 /// The time for which one host must have been reporting before the absence of other hosts'
@@ -17,7 +16,7 @@ const RECONNECT_PERIOD: Duration = Duration::from_secs(3);
 /// For this long after a change of any host's status, a vote needs an outage of `MIN_DAMPED_OUTAGE`.
 /// Each false verdict moves load to the other hosts, whose stalls then cause the next.
 const DAMPING_PERIOD: Duration = Duration::from_secs(3);
-const MIN_DAMPED_OUTAGE: Duration = Duration::from_millis(300);
+const MIN_DAMPED_OUTAGE: Duration = ACKNOWLEDGMENT_TIMEOUT;
 /// Every link to a failed host times out within this time of the first, with a margin for reports.
 const MAX_DETECTION_SPREAD: Duration = Duration::from_millis(1500);
 /// How long a new leader collects reports before an outage that preceded it can count as a vote.
@@ -45,54 +44,30 @@ pub(super) fn find_next_vote_time(now: MonotonicTime, hosts: &HostTrackers) -> M
     vote_times.filter(|time| *time > now).min().unwrap_or(MonotonicTime::MAX)
 }
 
-/// Returns whether `id` has failed to report the loss of a link that the other end has reported.
-/// Its last report then says nothing about the hosts that may have failed with it.
-fn has_outdated_report(now: MonotonicTime, hosts: &HostTrackers, id: HostId) -> bool {
-    let host = &hosts[&id];
-    hosts.iter().any(|(peer_id, peer)| {
-        peer.is_up
-            && peer
-                .get_outage_start(id)
-                .is_some_and(|start| host.measured_at < start && start + MIN_DAMPED_OUTAGE <= now)
-            && host.reaches_peer(now, *peer_id)
-    })
-}
-
 /// Returns the hosts whose status should change, each with whether it is now up.
 ///
-/// Hosts are declared down one at a time, the most suspected first, and lose their vote. So of
-/// two groups that cannot reach each other, only one goes down.
+/// Only the connected hosts of the [`LinkGraph`] vote. So the result follows from the reports, and
+/// the current status only breaks ties.
 pub(super) fn find_status_changes(
     now: MonotonicTime,
     session: &Session,
     hosts: &HostTrackers,
 ) -> BTreeMap<HostId, bool> {
-    // Without a suspicion no vote can change a status, and counting votes is the leader's most
-    // expensive periodic work.
+    // Without a suspicion no status can change, and the graph is the leader's most expensive
+    // periodic work.
     if hosts.values().all(|host| host.is_up && reaches_all_peers(now, host)) {
         return BTreeMap::new();
     }
     let has_complete_view = hosts
         .values()
         .any(|host| host.is_reporting(now) && host.reporting_since + RECONNECT_PERIOD <= now);
-    let relays = session.manifest.hosts.iter().filter(|(_, host)| host.role == HostRole::Relay);
-    let relays = relays.map(|(id, _)| *id).collect();
-    let mut evaluation = Evaluation {
-        now,
-        session,
-        hosts,
-        relays,
-        components: find_components(now, hosts),
-        has_complete_view,
-        outdated_hosts: (hosts.keys().copied())
-            .filter(|id| has_outdated_report(now, hosts, *id))
-            .collect(),
-        changes: BTreeMap::new(),
-    };
-    while let Some(host) = evaluation.find_next_change() {
-        evaluation.changes.insert(host, !hosts[&host].is_up);
-    }
-    evaluation.changes
+    let graph = LinkGraph::new(now, session, hosts, has_complete_view);
+    let voters = (graph.nodes.iter())
+        .filter(|node| node.has_usable_report && graph.connected_hosts.contains(&node.id))
+        .collect();
+    let evaluation = Evaluation { now, hosts, graph: &graph, voters, has_complete_view };
+    let changed = graph.nodes.iter().filter(|node| evaluation.should_change_status(node));
+    changed.map(|node| (node.id, !node.tracker.is_up)).collect()
 }
 
 /// Counts the hosts that are up although neither they nor a neighbor have shown that they run, as
@@ -111,66 +86,32 @@ fn reaches_all_peers(now: MonotonicTime, host: &HostTracker) -> bool {
     measurement.is_some_and(|measurement| measurement.links.values().all(|link| link.reachable))
 }
 
-/// Maps each up host to one host of its connected component, over links that both ends confirm.
-fn find_components(now: MonotonicTime, hosts: &HostTrackers) -> BTreeMap<HostId, HostId> {
-    let mut unvisited = Vec::from_iter(hosts.iter().filter(|(_, host)| host.is_up));
-    let mut components = BTreeMap::new();
-    while let Some(root) = unvisited.pop() {
-        let mut pending = vec![root];
-        while let Some((id, host)) = pending.pop() {
-            components.insert(*id, *root.0);
-            pending.extend(unvisited.extract_if(.., |(peer_id, peer)| {
-                host.reaches_peer(now, **peer_id) && peer.reaches_peer(now, *id)
-            }));
-        }
-    }
-    components
-}
-
 struct Evaluation<'a> {
     now: MonotonicTime,
-    session: &'a Session,
     hosts: &'a HostTrackers,
-    relays: Vec<HostId>,
-    components: BTreeMap<HostId, HostId>,
+    graph: &'a LinkGraph<'a>,
+    voters: Vec<&'a GraphNode<'a>>,
     has_complete_view: bool,
-    outdated_hosts: BTreeSet<HostId>,
-    changes: BTreeMap<HostId, bool>,
 }
 
-/// The votes of the up neighbors of one host.
 #[derive(Default)]
 struct VoteCount {
     reachable: usize,
     unreachable: usize,
     /// Neighbors whose report is still expected, or whose outage is still too short.
     outstanding: usize,
-    /// Whether the host is a performer that a relay node reaches. That one link can carry all its
-    /// media, for example after its UDP was blocked.
-    has_relay_link: bool,
 }
 
 impl Evaluation<'_> {
-    fn find_next_change(&self) -> Option<HostId> {
-        let candidates = self.hosts.keys().copied().filter(|host| !self.changes.contains_key(host));
-        candidates
-            .map(|host| (host, self.count_votes(host)))
-            .filter(|(host, votes)| self.should_change_status(*host, votes))
-            .max_by_key(|(host, votes)| (votes.unreachable, Reverse(self.hosts[host].measured_at)))
-            .map(|(host, _)| host)
-    }
-
-    fn should_change_status(&self, host: HostId, votes: &VoteCount) -> bool {
-        let tracker = &self.hosts[&host];
-        if votes.has_relay_link {
-            !tracker.is_up
-        } else if tracker.is_up {
+    fn should_change_status(&self, subject: &GraphNode) -> bool {
+        let (tracker, votes) = (subject.tracker, self.count_votes(subject));
+        if tracker.is_up {
             let is_silent =
                 tracker.measured_at.max(tracker.tracked_since) + REPORT_TIMEOUT <= self.now;
             let has_no_contact = is_silent && self.has_complete_view && votes.reachable == 0;
             let has_majority = votes.unreachable > votes.reachable + votes.outstanding;
             has_majority && !tracker.is_connecting
-                || has_no_contact && !self.has_only_silent_neighbors(host)
+                || has_no_contact && !self.has_only_silent_neighbors(subject)
         } else {
             let has_reported =
                 tracker.is_reporting(self.now) && tracker.measured_at > tracker.status_since;
@@ -179,81 +120,61 @@ impl Evaluation<'_> {
         }
     }
 
+    fn iter_neighbors(&self, host: &GraphNode) -> impl Iterator<Item = &GraphNode<'_>> + Clone {
+        self.graph.nodes.iter().filter(|node| host.may_link_to(node))
+    }
+
     /// Returns whether `host` may be exchanging media with up neighbors, none of which reports.
-    fn has_only_silent_neighbors(&self, host: HostId) -> bool {
-        let mut neighbors = self.hosts.iter().filter(|(id, _)| self.session.may_link(host, **id));
-        neighbors.clone().any(|(_, other)| other.is_up)
-            && !neighbors.any(|(_, other)| other.is_reporting(self.now))
+    fn has_only_silent_neighbors(&self, host: &GraphNode) -> bool {
+        let mut neighbors = self.iter_neighbors(host);
+        neighbors.clone().any(|node| node.tracker.is_up)
+            && neighbors.all(|node| node.links.is_none())
     }
 
-    /// Returns whether the outage between `voter` and `subject` is a failure of only that link,
-    /// because another host of the voter's component has reached `subject` long after its start.
-    fn is_link_failure(&self, voter: HostId, subject: HostId) -> bool {
-        let tracker = &self.hosts[&subject];
-        let started_at = match self.hosts[&voter].get_outage_start(subject) {
-            Some(start) => start,
-            None if tracker.is_reporting(self.now) => MonotonicTime::MIN,
-            None => self.hosts[&voter].reporting_since,
-        };
-        let started_at =
-            if tracker.is_up { started_at } else { started_at.max(tracker.status_since) };
-        let confirms_link = |host: &HostTracker, peer| {
-            host.measured_at >= started_at + MAX_DETECTION_SPREAD
-                && host.reaches_peer(self.now, peer)
-        };
-        let component = self.components.get(&voter);
-        self.components.iter().any(|(id, other_component)| {
-            Some(other_component) == component
-                && confirms_link(&self.hosts[id], subject)
-                && (tracker.is_up || confirms_link(tracker, *id))
-        })
-    }
-
-    fn count_votes(&self, subject: HostId) -> VoteCount {
-        let tracker = &self.hosts[&subject];
+    fn count_votes(&self, subject: &GraphNode) -> VoteCount {
+        let tracker = subject.tracker;
+        let up_neighbors = self.iter_neighbors(subject).filter(|node| node.tracker.is_up);
         let mut votes = VoteCount::default();
-        let (mut neighbor_count, mut isolated_count, mut undated_count) = (0, 0, 0);
-        let awaits_reports =
-            tracker.is_up && self.now < tracker.tracked_since + INITIAL_REPORT_PERIOD;
-        let min_outage = get_min_outage(self.now, self.hosts, subject);
-        for (id, voter) in self.hosts {
-            if !(*self.changes.get(id).unwrap_or(&voter.is_up)
-                && self.session.may_link(subject, *id))
-            {
-                continue;
-            }
-            neighbor_count += 1;
-            let measurement = voter.get_fresh_measurement(self.now);
-            let Some(measurement) = measurement.filter(|_| !self.outdated_hosts.contains(id))
-            else {
-                votes.outstanding += usize::from(!self.has_complete_view);
-                continue;
-            };
-            match measurement.links.get(&subject) {
+        if !self.has_complete_view {
+            votes.outstanding = up_neighbors.clone().filter(|it| !it.has_usable_report).count();
+        }
+        let (mut outages, mut reached_at) = (Vec::new(), MonotonicTime::MIN);
+        for &voter in self.voters.iter().filter(|voter| subject.may_link_to(voter)) {
+            match voter.links.and_then(|links| links.get(&subject.id)) {
                 None => {}
                 // The entry describes an earlier incarnation.
-                Some(_) if voter.measured_at < tracker.tracked_since => votes.outstanding += 1,
-                Some(link) if link.reachable => {
-                    votes.reachable += 1;
-                    votes.has_relay_link |=
-                        self.relays.contains(id) && !self.relays.contains(&subject);
-                }
-                Some(_)
-                    if tracker.is_up
-                        && voter
-                            .get_outage_start(subject)
-                            .is_some_and(|start| self.now < start + min_outage) =>
-                {
+                Some(_) if voter.tracker.measured_at < tracker.tracked_since => {
                     votes.outstanding += 1
                 }
-                Some(_) if measurement.links.values().all(|link| !link.reachable) => {
-                    isolated_count += 1
+                Some(link) if link.reachable => {
+                    votes.reachable += 1;
+                    reached_at = reached_at.max(voter.tracker.measured_at);
                 }
-                Some(_) if self.is_link_failure(*id, subject) => {}
-                Some(_) if awaits_reports && voter.get_outage_start(subject).is_none() => {
-                    undated_count += 1
-                }
-                Some(_) => votes.unreachable += 1,
+                Some(_) => outages.push(voter),
+            }
+        }
+        if self.graph.connected_hosts.contains(&subject.id) {
+            self.remove_link_failures(subject, reached_at, &mut outages);
+        }
+        if !tracker.is_up {
+            votes.unreachable = outages.len();
+            return votes;
+        }
+        let awaits_reports = self.now < tracker.tracked_since + INITIAL_REPORT_PERIOD;
+        let min_outage = get_min_outage(self.now, self.hosts, subject.id);
+        let mut undated_count = 0;
+        for voter in outages {
+            let start = voter.tracker.get_outage_start(subject.id);
+            if start.is_some_and(|start| self.now < start + min_outage) {
+                votes.outstanding += 1;
+            } else if self.may_have_lost_own_network(voter, subject)
+                && up_neighbors.clone().any(|node| node.id != voter.id)
+            {
+                // Only as the last neighbor does such a voter count at once.
+            } else if awaits_reports && start.is_none() {
+                undated_count += 1;
+            } else {
+                votes.unreachable += 1;
             }
         }
         // A missing report may yet show that an outage with an unknown start is a link failure.
@@ -262,11 +183,40 @@ impl Evaluation<'_> {
         } else {
             votes.unreachable += undated_count;
         }
-        // A host that reaches nobody has probably lost its own network, so it declares another
-        // host down only as its last neighbor.
-        if neighbor_count == 1 || !tracker.is_up {
-            votes.unreachable += isolated_count;
-        }
         votes
+    }
+
+    /// Keeps only the `outages` that may be the first signs of a crash of the connected `subject`,
+    /// whose idle links time out later. A voter last reported at `reached_at` that it reaches `subject`.
+    fn remove_link_failures(
+        &self,
+        subject: &GraphNode,
+        reached_at: MonotonicTime,
+        outages: &mut Vec<&GraphNode>,
+    ) {
+        let tracker = subject.tracker;
+        // One delayed report of a voter must not revive a host.
+        let alive_at = if tracker.is_up { reached_at } else { reached_at.min(tracker.measured_at) };
+        outages.retain(|voter| match voter.tracker.get_outage_start(subject.id) {
+            Some(start) => alive_at < start + MAX_DETECTION_SPREAD,
+            None if subject.links.is_some() => false,
+            None => alive_at < voter.tracker.reporting_since + MAX_DETECTION_SPREAD,
+        });
+        if outages.iter().any(|voter| self.has_reported_loss(subject, voter)) {
+            outages.clear();
+        }
+    }
+
+    fn has_reported_loss(&self, host: &GraphNode, peer: &GraphNode) -> bool {
+        host.tracker.get_fresh_link(self.now, peer.id).is_some_and(|link| !link.reachable)
+    }
+
+    /// Returns whether `voter` reaches nobody, unless `subject` has confirmed a lasting outage.
+    fn may_have_lost_own_network(&self, voter: &GraphNode, subject: &GraphNode) -> bool {
+        let start = voter.tracker.get_outage_start(subject.id);
+        let is_lasting =
+            start.unwrap_or(voter.tracker.reporting_since) + MAX_DETECTION_SPREAD <= self.now;
+        voter.links.is_some_and(|links| links.values().all(|link| !link.reachable))
+            && !(is_lasting && subject.has_usable_report)
     }
 }

@@ -6,6 +6,7 @@
 mod edit_settlement;
 mod host_tracker;
 mod incident_batch;
+mod link_graph;
 mod liveness;
 mod plan_input;
 mod plan_job;

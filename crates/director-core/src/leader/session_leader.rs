@@ -289,9 +289,20 @@ impl SessionLeader {
         self.evaluate_at = self.evaluate_at.min(vote_time);
         self.admit_connected_hosts(now);
         self.request_run_for_cuts(now);
-        let changes = find_status_changes(now, &self.session, &self.hosts).into_iter();
-        let get_status = |is_up| if is_up { MemberStatus::Up } else { MemberStatus::Down };
-        let changes = changes.map(|(host, is_up)| (host, MemberChange::Status(get_status(is_up))));
+        let statuses = find_status_changes(now, &self.session, &self.hosts);
+        let changes = self.hosts.iter().filter_map(|(id, host)| {
+            let change = match statuses.get(id) {
+                Some(true) => MemberChange::Status(MemberStatus::Up),
+                Some(false) => MemberChange::Status(MemberStatus::Down),
+                None if self.session.members[id].is_publisher_unavailable
+                    && now < host.get_contact_expiry() =>
+                {
+                    MemberChange::PublisherAvailable
+                }
+                None => return None,
+            };
+            Some((*id, change))
+        });
         self.propose_changes(changes, outputs);
     }
 

@@ -49,7 +49,7 @@ pub struct Member {
     /// How often the publisher was renewed since the join.
     #[serde(default)]
     renewal_count: u32,
-    /// Whether that has happened since the host was last up. Its edits are then refused.
+    /// Whether that has happened since the host was last up or reported. Its edits are then refused.
     #[serde(default)]
     pub(crate) is_publisher_unavailable: bool,
     /// The host's role at the join.
@@ -87,7 +87,7 @@ impl Member {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberStatus {
     Up,
-    /// Most neighbors do not reach the host, so it is suspect: it relays nothing, and its own tracks
+    /// The connected hosts do not reach the host, so it is suspect: it relays nothing, and its own tracks
     /// and subscriptions are dormant. The incarnation and its media continue when they reach it.
     Down,
     /// The host exited on purpose.
@@ -329,6 +329,11 @@ impl Session {
                 if *ended == member.get_publisher_incarnation() =>
             {
                 self.renew_publisher(update.host)
+            }
+            MemberChange::PublisherAvailable => {
+                Arc::make_mut(&mut self.members)
+                    .entry(update.host)
+                    .and_modify(|member| member.is_publisher_unavailable = false);
             }
             MemberChange::Addresses(_)
             | MemberChange::Left(_)

@@ -6,18 +6,21 @@
 mod machines;
 mod need;
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use trackmesh_planner::compute_budget_bps;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::limits::MAX_POOL_RELAYS_PER_SESSION;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::time::MonotonicTime;
 
 pub use self::machines::{MachineReport, PoolMachines};
-use self::need::{MIN_RELAY_COUNT, PoolNeed, find_pool_need};
+use self::need::{MIN_RELAY_COUNT, PoolNeed, find_missing_copy_bps, find_pool_need};
 use super::host_tracker::HostTrackers;
 use crate::{PoolChange, Session};
 
@@ -26,7 +29,7 @@ pub(super) const EVALUATION_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_NEED_DURATION: Duration = Duration::from_secs(1);
 /// A relay is released once it has been neither needed nor used for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(60);
-/// A relay that is not up for this long gets a replacement. It covers the restart of a process.
+/// A relay that is not up, or reaches no performer, for this long gets a replacement. It covers the restart of a process.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replaced relay keeps its assignment this long.
 const RETURN_TIMEOUT: Duration = Duration::from_secs(30);
@@ -104,7 +107,7 @@ impl SessionPool {
         if now < self.proposed_at + COMMIT_TIMEOUT {
             return Vec::new();
         }
-        let mut changes = self.select_removals(now, hosts);
+        let mut changes = self.select_removals(now, hosts, machines);
         if changes.is_empty() {
             changes = self.select_assignments(now, machines);
             changes.extend(self.select_surplus_relay(now).map(|host| PoolChange::Drain { host }));
@@ -123,6 +126,12 @@ impl SessionPool {
         self.relays.retain(|id, _| session.pool_relays.contains_key(id));
         let is_crew_host = |id: &HostId| !session.pool_relays.contains_key(id);
         let has_crew_host = hosts.iter().any(|(id, host)| host.is_up && is_crew_host(id));
+        let is_performer = |id: &HostId| {
+            session.manifest.hosts.get(id).is_some_and(|host| host.role == HostRole::Performer)
+        };
+        let has_performer =
+            hosts.iter().any(|(id, host)| host.is_reporting(now) && is_performer(id));
+        let missing_copy_bps = LazyCell::new(|| find_missing_copy_bps(session));
         for (id, assignment) in &session.pool_relays {
             let relay = self.relays.entry(*id).or_insert(RelayTracker {
                 token_hash: assignment.token_hash,
@@ -138,10 +147,17 @@ impl SessionPool {
                 (relay.used_at, self.needed_at) = (now, now);
             }
             let Some(host) = hosts.get(id).filter(|host| host.is_up) else { continue };
-            relay.up_at = now;
-            if let Some(measurement) = host.get_fresh_measurement(now) {
+            let measurement = host.get_fresh_measurement(now);
+            let reaches_performer = measurement.is_none_or(|report| {
+                report.links.iter().any(|(peer, link)| link.reachable && is_performer(peer))
+            });
+            if reaches_performer || !has_performer {
+                relay.up_at = now;
+            }
+            if let Some(measurement) = measurement {
                 let uplink_bps = measurement.uplink_estimate_bps as f64;
-                relay.is_full = relay.load_bps as f64 > FULL_UTILIZATION * uplink_bps;
+                relay.is_full = relay.load_bps as f64 > FULL_UTILIZATION * uplink_bps
+                    || relay.load_bps + *missing_copy_bps > compute_budget_bps(measurement);
                 let round_trip_us = find_median_round_trip_us(measurement, is_crew_host);
                 self.round_trips_us.extend(round_trip_us.map(|value| (relay.token_hash, value)));
             }
@@ -183,15 +199,32 @@ impl SessionPool {
         self.round_trips_us.get(&token_hash).copied().unwrap_or(0)
     }
 
+    fn is_assignable(&self, report: &MachineReport) -> bool {
+        report.admits_session()
+            && self.relays.values().all(|relay| relay.token_hash != report.token_hash)
+    }
+
     /// Selects the relays that have drained, and the failed ones that are replaced or in the way.
-    fn select_removals(&mut self, now: MonotonicTime, hosts: &HostTrackers) -> Vec<PoolChange> {
-        let is_replaceable = self.count_usable_relays(now) >= self.target_count
-            || self.relays.len() >= MAX_POOL_RELAYS_PER_SESSION;
+    fn select_removals(
+        &mut self,
+        now: MonotonicTime,
+        hosts: &HostTrackers,
+        machines: &PoolMachines,
+    ) -> Vec<PoolChange> {
+        let is_at_limit = self.relays.len() >= MAX_POOL_RELAYS_PER_SESSION;
+        let lacks_relays = self.count_usable_relays(now) < self.target_count;
+        // A machine that has failed this session before is not worth a removal without the timeout.
+        let mut replacements = machines.iter_reports().filter(|report| {
+            self.is_assignable(report) && self.get_round_trip_us(report.token_hash) < u32::MAX
+        });
+        let mut needs_vacancy = is_at_limit && lacks_relays && replacements.next().is_some();
         let mut changes = Vec::new();
         for (&host, relay) in &self.relays {
             if relay.is_draining && (!hosts.contains_key(&host) || self.has_settled(now)) {
                 changes.push(PoolChange::Remove { host });
-            } else if is_replaceable && relay.up_at + RETURN_TIMEOUT <= now {
+            } else if (is_at_limit || !lacks_relays) && relay.up_at + RETURN_TIMEOUT <= now
+                || relay.up_at + OUTAGE_TIMEOUT <= now && std::mem::take(&mut needs_vacancy)
+            {
                 // The session's hosts may be unable to reach it, so it becomes the last choice.
                 self.round_trips_us.insert(relay.token_hash, u32::MAX);
                 changes.push(PoolChange::Remove { host });
@@ -224,11 +257,13 @@ impl SessionPool {
                 let is_improvement = utilization < FULL_UTILIZATION
                     && !shares_machine
                     && Some(round_trip_us.saturating_add(ROUND_TRIP_MARGIN_US)) < max_round_trip_us;
-                let is_assigned = selected.contains(&token_hash)
-                    || self.relays.values().any(|relay| relay.token_hash == token_hash);
+                let is_available = self.is_assignable(report) && !selected.contains(&token_hash);
                 let cost_us = f64::from(round_trip_us) + FULL_MACHINE_COST_US * utilization;
-                (report.admits_session() && !is_assigned && (is_improvement || !is_trial))
-                    .then_some((shares_machine, cost_us as u64, token_hash))
+                (is_available && (is_improvement || !is_trial)).then_some((
+                    shares_machine,
+                    cost_us as u64,
+                    token_hash,
+                ))
             });
             let Some((.., token_hash)) = candidates.min() else { break };
             machines.record_assignment(token_hash);

@@ -247,3 +247,22 @@ fn the_verdict_follows_a_renewal_after_one_round_trip() {
 fn known_issue_a_director_outage_can_begin_between_a_renewal_and_its_verdict() {
     assert_eq!(measure_pending_renewal_ms(), 0, "the edit outlasts the renewal");
 }
+
+#[test]
+fn a_publisher_that_is_down_keeps_or_regains_its_edits_while_it_reports() {
+    let (mut cluster, _) = create_cluster_with_edit();
+    cluster.get_host(0).partition = None;
+    assert_eq!(read_verdict_after(&mut cluster, 10_000), Verdict::Pending);
+    let submit_blank = |cluster: &mut Cluster| {
+        let edit = cluster.replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        (edit.verdict, edit.incarnation)
+    };
+    assert_eq!(submit_blank(&mut cluster), (Verdict::Pending, Incarnation(1)));
+    cluster.get_host(0).has_director_link = false;
+    cluster.advance_ms(3100);
+    assert_eq!(submit_blank(&mut cluster).0, Verdict::Refused(Refusal::PublisherUnavailable));
+    cluster.get_host(0).has_director_link = true;
+    cluster.advance_ms(1100);
+    assert_eq!(cluster.list_hosts(MemberStatus::Down), [0]);
+    assert_eq!(submit_blank(&mut cluster), (Verdict::Pending, Incarnation(2)));
+}

@@ -1,3 +1,6 @@
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
+
 use super::*;
 use crate::MemberStatus::{Down, Up};
 
@@ -191,4 +194,95 @@ fn hosts_count_as_silent_only_once_no_host_reports_on_them() {
     cluster.get_host(0).has_director_link = true;
     cluster.advance_ms(3000);
     assert_eq!(cluster.leader.count_silent_hosts(cluster.now), SilentHostCounts::new());
+}
+
+#[test]
+fn hosts_that_return_together_outvote_an_isolated_host_that_came_up_in_their_absence() {
+    let mut cluster = Cluster::new(5);
+    cluster.get_host(4).partition = None;
+    for (has_director_link, expected) in [(false, vec![4]), (true, vec![0, 1, 2, 3])] {
+        (0..4).for_each(|index| cluster.get_host(index).has_director_link = has_director_link);
+        cluster.advance_ms(9000);
+        assert_eq!(cluster.list_hosts(Up), expected);
+    }
+}
+
+#[test]
+fn a_lasting_loss_of_all_links_leaves_one_host_up_and_a_brief_one_all() {
+    let mut cluster = Cluster::new(3);
+    (0..3).for_each(|index| cluster.get_host(index).partition = None);
+    for (duration_ms, expected_count) in [(1400, 3), (1200, 1), (20_000, 1)] {
+        cluster.advance_ms(duration_ms);
+        assert_eq!(cluster.list_hosts(Up).len(), expected_count);
+    }
+}
+
+#[test]
+fn an_uneven_cut_with_a_bridge_takes_no_host_down() {
+    let mut cluster = Cluster::new(9);
+    (0..2).for_each(|first| (2..8).for_each(|second| cluster.cut_link(first, second)));
+    for _ in 0..500 {
+        cluster.advance_ms(STEP_MS);
+        assert_eq!(cluster.list_hosts(Down), [0; 0]);
+    }
+    assert_eq!(cluster.count_served_subscriptions(), 8);
+}
+
+type Link = (u32, u32);
+
+fn draw_cut_links(random: &mut ChaCha8Rng, host_count: u32) -> Vec<Link> {
+    let share = *[0.2, 0.5, 0.7, 0.9].choose(random).unwrap();
+    let links = (0..host_count).flat_map(|first| (0..first).map(move |second| (first, second)));
+    links.filter(|_| random.random_bool(share)).collect()
+}
+
+fn set_cut_links(cluster: &mut Cluster, links: &[Link]) {
+    cluster.hosts.values_mut().for_each(|host| host.blocked_peers.clear());
+    links.iter().for_each(|(first, second)| cluster.cut_link(*first, *second));
+}
+
+fn list_largest_components(host_count: u32, cut_links: &[Link]) -> Vec<Vec<u32>> {
+    let mut labels = Vec::from_iter(0..host_count);
+    for (first, second) in (0..host_count).flat_map(|first| (0..first).map(move |it| (first, it))) {
+        if !cut_links.contains(&(first, second)) {
+            let (old, new) = (labels[first as usize], labels[second as usize]);
+            labels.iter_mut().filter(|label| **label == old).for_each(|label| *label = new);
+        }
+    }
+    let list_hosts = |label| (0..host_count).filter(|id| labels[*id as usize] == label).collect();
+    let mut components: Vec<Vec<_>> = (0..host_count).map(list_hosts).collect();
+    let max_length = components.iter().map(Vec::len).max();
+    components.retain(|component| Some(component.len()) == max_length);
+    components
+}
+
+#[test]
+fn the_largest_component_is_up_after_any_history() {
+    for seed in 0..150 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let host_count = random.random_range(2..10);
+        let mut cluster = Cluster::new(host_count);
+        for _ in 0..random.random_range(0..6) {
+            set_cut_links(&mut cluster, &draw_cut_links(&mut random, host_count));
+            let share = *[0.3, 0.8, 1.0].choose(&mut random).unwrap();
+            for host in cluster.hosts.values_mut() {
+                host.has_director_link = random.random_bool(share);
+            }
+            if random.random_bool(0.2) {
+                cluster.replace_leader();
+            }
+            cluster.advance_ms(*[20, 200, 1000, 7000].choose(&mut random).unwrap());
+        }
+        let cut_links = draw_cut_links(&mut random, host_count);
+        set_cut_links(&mut cluster, &cut_links);
+        cluster.hosts.values_mut().for_each(|host| host.has_director_link = true);
+        cluster.advance_ms(6000);
+        let up_hosts = cluster.list_hosts(Up);
+        let expected = list_largest_components(host_count, &cut_links);
+        assert!(expected.contains(&up_hosts), "seed={seed}: {up_hosts:?}, expected {expected:?}");
+        for _ in 0..500 {
+            cluster.advance_ms(STEP_MS);
+            assert_eq!(cluster.list_hosts(Up), up_hosts, "seed={seed}");
+        }
+    }
 }

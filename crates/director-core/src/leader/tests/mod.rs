@@ -31,6 +31,7 @@ struct ScriptedHost {
     unconfirmed_uplink_bps: Option<u64>,
     /// A host that reports one relays only its own subscriptions.
     downlink_estimate_bps: Option<u64>,
+    is_tunneled: bool,
     /// Hosts reach each other if they are in the same partition.
     partition: Option<u8>,
     /// Peers that this host does not reach in any partition.
@@ -93,6 +94,7 @@ impl ScriptedHost {
             uplink_estimate_bps: self.uplink_estimate_bps,
             unconfirmed_uplink_bps: self.unconfirmed_uplink_bps,
             downlink_estimate_bps: self.downlink_estimate_bps,
+            is_tunneled: self.is_tunneled,
             links: self.links.clone(),
             ..HostMeasurement::default()
         });
@@ -152,6 +154,7 @@ impl Cluster {
             uplink_estimate_bps: 10_000_000,
             unconfirmed_uplink_bps: None,
             downlink_estimate_bps: None,
+            is_tunneled: false,
             partition: Some(0),
             blocked_peers: Vec::new(),
             round_trip_us: 30_000,

@@ -270,3 +270,73 @@ fn only_a_revocation_of_the_machine_removes_its_relay() {
     assert_eq!(pool.list_relays(), [1]);
     assert_eq!(pool.get_session().manifest.find_host("pool/m0"), None);
 }
+
+#[test]
+fn machines_that_reach_no_performer_are_replaced() {
+    for (cut_count, expected) in [(1, [1, 2]), (2, [2, 3])] {
+        let mut pool = Pool::new(4, true);
+        pool.advance_seconds(1);
+        for (index, host) in [(0, "h0"), (2, "h2")] {
+            let operations = json!([{"op": "update_host", "host": host, "private": true}]);
+            pool.cluster.replica.change_manifest(operations);
+            pool.cluster.start_host(index);
+        }
+        pool.advance_seconds(10);
+        for relay in 3..3 + cut_count {
+            (0..3).for_each(|performer| pool.cluster.cut_link(performer, relay));
+        }
+        pool.advance_seconds(8);
+        assert_eq!(pool.list_relays().len() as u32, 2 + cut_count);
+        pool.advance_seconds(40);
+        assert_eq!(pool.get_session().plan.degradations, []);
+        assert_eq!(pool.list_relays(), expected);
+    }
+}
+
+#[test]
+fn a_private_host_that_is_down_or_a_tunneled_one_keeps_the_machines() {
+    let mut private = Pool::new(2, true);
+    private.advance_seconds(10);
+    private.cluster.crash_host(1);
+    let mut tunneled = Pool::new(2, false);
+    let operation = json!([{"op": "unsubscribe", "host": "h1", "track": "h0/video"}]);
+    tunneled.cluster.replica.change_manifest(operation);
+    tunneled.advance_seconds(3);
+    [0, 2].into_iter().for_each(|peer| tunneled.cluster.cut_link(1, peer));
+    tunneled.cluster.get_host(1).is_tunneled = true;
+    for mut pool in [private, tunneled] {
+        pool.advance_seconds(200);
+        assert_eq!((pool.list_relays(), pool.count_assignments()), (vec![0, 1], 2));
+    }
+}
+
+/// Each share has room for one copy of a video, which takes less than three quarters of it.
+fn create_overloaded_pool(machine_count: u8) -> Pool {
+    let mut pool = Pool::new(machine_count, true);
+    let operations = (0..6).flat_map(|index| {
+        let track = format!("h{}/extra-{index}", index % 2 * 2);
+        [
+            json!({"op": "add_track", "track": track, "kind": "video", "bitrate_bps": 1_500_000}),
+            json!({"op": "subscribe", "host": PRIVATE_HOST, "track": track}),
+        ]
+    });
+    pool.cluster.replica.change_manifest(operations.collect());
+    pool.machines.iter_mut().for_each(|machine| machine.share_bps = 3_000_000);
+    pool.advance_seconds(30);
+    pool
+}
+
+#[test]
+fn a_share_without_room_for_a_shed_copy_is_full() {
+    assert_eq!(create_overloaded_pool(6).list_relays(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn at_the_limit_a_failed_machine_is_removed_once_another_can_replace_it() {
+    for (machine_count, expected) in [(4, [0, 1, 2, 3]), (5, [1, 2, 3, 4])] {
+        let mut pool = create_overloaded_pool(machine_count);
+        pool.machines[0].is_running = false;
+        pool.advance_seconds(5);
+        assert_eq!(pool.list_relays(), expected);
+    }
+}
