@@ -367,7 +367,7 @@ impl Publisher {
             return Err(self.get_close_reason());
         }
         let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
-        if metadata.timestamp_us.is_none() && !annotations.is_opaque {
+        if metadata.timestamp_us.is_none() {
             annotations.capture_time = CaptureTime::Bounded;
         }
         let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());

@@ -26,8 +26,9 @@ pub enum Fault {
 pub struct Host {
     pub core: HostCore,
     pub fault: Option<Fault>,
-    /// Its own frames and those that it has received.
-    pub frames: Vec<DeliveredFrame>,
+    /// Its own frames and those that it has received, each with the `manifest_version` of its time.
+    pub frames: Vec<(DeliveredFrame, u64)>,
+    pub manifest_version: u64,
     is_connected: bool,
     gateway: Option<HostConnection>,
 }
@@ -101,7 +102,14 @@ impl Cluster {
             trace: false,
         };
         let core = HostCore::new(config, self.now);
-        Host { core, fault: None, frames: Vec::new(), is_connected: false, gateway: None }
+        Host {
+            core,
+            fault: None,
+            frames: Vec::new(),
+            manifest_version: 0,
+            is_connected: false,
+            gateway: None,
+        }
     }
 
     pub fn restart_host(&mut self, index: usize) {
@@ -234,7 +242,10 @@ impl Cluster {
             match event {
                 HostEvent::Frame(frame)
                 | HostEvent::EarlyFrame { frame, .. }
-                | HostEvent::FramePublished(frame) => host.frames.push(frame),
+                | HostEvent::FramePublished(frame) => {
+                    host.frames.push((frame, host.manifest_version))
+                }
+                HostEvent::ManifestApplied(manifest) => host.manifest_version = manifest.version,
                 HostEvent::DirectorUnresponsive => host.close_connection(),
                 _ => {}
             }

@@ -171,7 +171,7 @@ impl Show {
             ..FrameAnnotations::default()
         };
         let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
-        let payload = serde_json::to_vec(&capture).unwrap();
+        let payload = serde_json::to_vec(&(capture, host.manifest_version)).unwrap();
         host.core.set_local_readers(true);
         let result =
             host.core.publish_annotated_frame(now, track, None, metadata, &payload, &annotations);
@@ -185,22 +185,21 @@ impl Show {
     fn check_frames(&mut self) {
         let now = self.cluster.now;
         for index in 0..HOST_COUNT {
-            for frame in std::mem::take(&mut self.cluster.hosts[index].frames) {
+            for (frame, reader_version) in std::mem::take(&mut self.cluster.hosts[index].frames) {
                 if frame.payload.is_empty() {
                     continue;
                 }
-                let capture: Capture = serde_json::from_slice(&frame.payload).unwrap();
+                let (capture, publisher_version): (Capture, u64) =
+                    serde_json::from_slice(&frame.payload).unwrap();
                 assert!(!capture.is_edited, "h{index} got {capture:?} at {now:?}: {:#?}", self.log);
                 let is_recorded = index == 0 && !frame.is_talkback;
                 let audiences = [index].into_iter().chain(is_recorded.then_some(RECORDER));
                 for audience in audiences.filter(|_| frame.bus == Bus::Program) {
                     // Nothing can hide a frame if both of its hosts have missed the change.
-                    let is_known = |index: usize| {
-                        let status = self.cluster.hosts[index].core.get_status(now);
-                        status.manifest_version >= capture.manifest_version
-                    };
+                    let is_known =
+                        reader_version.max(publisher_version) >= capture.manifest_version;
                     assert!(
-                        !(capture.is_off_air[audience] && (is_known(0) || is_known(index))),
+                        !(capture.is_off_air[audience] && is_known),
                         "audience={audience} got {capture:?} at {now:?}: {:#?}",
                         self.log
                     );

@@ -31,7 +31,7 @@ pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), future).await.expect("timed out after 60 s")
 }
 
-fn read_director_clock() -> SessionTimestamp {
+pub fn read_director_clock() -> SessionTimestamp {
     SessionTimestamp(trackmesh_support::read_unix_time_us().cast_unsigned())
 }
 

@@ -262,6 +262,37 @@ async fn readers_get_thousands_of_edits_without_a_frame_and_on_frames_in_full_or
     }
 }
 
+#[tokio::test]
+async fn a_clear_of_opaque_frames_without_timestamps_waits_for_the_input_delay() {
+    let director = MockDirector::bind().await;
+    let alice = TestHost::start(director.build_options("alice")).await;
+    let mut connection = director.accept_host().await;
+    let _bob = TestHost::start(director.build_options("bob")).await;
+    let mut snapshot = build_snapshot(&[&connection, &director.accept_host().await]);
+    let (track, end) = (snapshot.routes[0].stream.track, read_director_clock());
+    let tracks = &mut std::sync::Arc::make_mut(&mut snapshot.manifest).tracks;
+    tracks.get_mut(&track).unwrap().input.max_delay_ms = 3_600_000;
+    let clear = EditOperation::Clear { edit_id: EditId(1) };
+    for (id, operation, target) in [(1, EditOperation::Blank, SessionTimestamp(0)), (2, clear, end)]
+    {
+        snapshot.edits.push(Edit {
+            id: EditId(id),
+            track,
+            incarnation: Incarnation(1),
+            target: None,
+            operation,
+            verdict: Verdict::Accepted { target },
+            min_target: (operation == clear).then_some(end),
+        });
+    }
+    connection.admit_host(snapshot).await;
+    tokio::spawn(connection.collect_reports());
+    let socket = alice.open_socket(&format!("{PUBLISH_PATH}?format=opaque")).await;
+    let mut replies = start_encoder(socket, true);
+    let is_withheld = |reply| format!("{reply:?}").contains("captured under an edit");
+    run_with_timeout(async { while !is_withheld(read_reply(&mut replies).await) {} }).await;
+}
+
 /// Writes a frame to the socket of `encoder`, then blocks the runtime, and with it both hosts.
 fn send_frame_and_pause(encoder: &mut ApiSocket, pause: Duration) {
     encoder.send(build_frame(true, &build_payload())).now_or_never().unwrap().unwrap();
