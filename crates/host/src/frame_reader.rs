@@ -130,7 +130,7 @@ impl FrameReader {
     }
 
     /// Asks only the encoder of this host's `track`, named `HOST/TRACK`, for a keyframe.
-    pub(crate) fn request_source_keyframe(&self, track: Arc<str>) {
+    fn request_source_keyframe(&self, track: Arc<str>) {
         let name = track.split_once('/').unwrap_or_default().1.to_owned();
         self.host
             .calls

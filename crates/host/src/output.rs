@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::timeout;
 use trackmesh_host_core::DeliveredFrame;
+use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, OutputChunk, WithholdReason};
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::edit::EditSet;
@@ -18,9 +19,6 @@ use crate::handle::HostHandle;
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 
 const STILL_PICTURE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// A recording waits this long for a keyframe of the encoder. One from the media stage would replace
-/// the source's pictures for all subscribers.
-const SOURCE_KEYFRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct SourceOutput {
     host: HostHandle,
@@ -31,15 +29,18 @@ pub struct SourceOutput {
     /// By stream index, the edits that the publisher applied to the latest picture in the output.
     picture_edits: Vec<EditSet>,
     next_still_poll_at: MonotonicTime,
-    output: MpegTsOutput,
+    pub(crate) output: MpegTsOutput,
     record: ConnectionRecord,
-    /// Present until a recording has a frame with which it can start.
-    keyframe_wait: Option<KeyframeWait>,
+    /// True until a recording has a frame with which it can start.
+    awaits_start: bool,
 }
 
-#[derive(Default)]
-struct KeyframeWait {
-    first_frame_at: Option<MonotonicTime>,
+/// What one frame, or [`IDLE_INTERVAL`] without any, has added to an output.
+pub(crate) struct OutputStep {
+    pub now: SessionTimestamp,
+    /// With the reason, if the output lacks it.
+    pub frame: Option<(DeliveredFrame, Option<WithholdReason>)>,
+    pub chunk: OutputChunk,
 }
 
 impl SourceOutput {
@@ -54,11 +55,11 @@ impl SourceOutput {
     }
 
     /// Carries this host's own `track`, named `HOST/TRACK`, and also its frames that are overdue.
-    pub(crate) async fn open_recording(host: &HostHandle, track: &str) -> Result<Self, Problem> {
-        let (source, name) = track.split_once('/').unwrap_or_default();
+    pub(crate) async fn open_recording(host: &HostHandle, track: &Track) -> Result<Self, Problem> {
+        let (source, name) = track.name.split_once('/').unwrap_or_default();
         let mut this = Self::open_with_transport(host, source, &[name.into()], "file").await?;
-        (this.reader.is_recorder, this.output.requires_all_tracks) = (true, false);
-        this.keyframe_wait = Some(KeyframeWait::default());
+        (this.reader.is_recorder, this.awaits_start) = (true, true);
+        this.output = MpegTsOutput::create_recording(track.kind);
         Ok(this)
     }
 
@@ -113,21 +114,21 @@ impl SourceOutput {
             next_still_poll_at,
             output,
             record,
-            keyframe_wait: None,
+            awaits_start: false,
         })
     }
 
     /// Returns the next packets, or `None` once the host has stopped.
     pub async fn read_packets(&mut self) -> Option<Bytes> {
-        Some(self.read_chunk().await?.packets.into())
+        loop {
+            let packets = self.read_step().await?.chunk.packets;
+            if !packets.is_empty() {
+                return Some(packets.into());
+            }
+        }
     }
 
-    /// Makes the next keyframe start a segment.
-    pub(crate) fn request_segment(&mut self) {
-        self.output.is_segment_requested = true;
-    }
-
-    pub(crate) async fn read_chunk(&mut self) -> Option<OutputChunk> {
+    pub(crate) async fn read_step(&mut self) -> Option<OutputStep> {
         loop {
             let frame = match timeout(IDLE_INTERVAL, self.reader.read_frame()).await {
                 Ok(frame) => Some(frame?),
@@ -138,35 +139,19 @@ impl SourceOutput {
             let Some(now) = now.or(frame.as_ref().map(|frame| frame.metadata.timestamp_us)) else {
                 continue;
             };
-            if let Some(frame) = frame.as_ref().filter(|frame| !self.precedes_start(frame)) {
-                self.write_frame(now, frame);
-            }
+            let frame = frame.map(|frame| {
+                self.awaits_start = self.awaits_start && !can_start_recording(&frame);
+                let reason = match self.awaits_start {
+                    true => Some(WithholdReason::BeforeFirstKeyframe),
+                    false => self.write_frame(now, &frame),
+                };
+                (frame, reason)
+            });
             self.report_still_pictures(now).await;
             self.report_edits();
             self.report_removals().await;
-            let chunk = self.output.take_chunk(now);
-            if !chunk.packets.is_empty() {
-                return Some(chunk);
-            }
+            return Some(OutputStep { now, frame, chunk: self.output.take_chunk(now) });
         }
-    }
-
-    /// Keeps a recording from starting with black of another size than its pictures.
-    fn precedes_start(&mut self, DeliveredFrame { metadata, kind, .. }: &DeliveredFrame) -> bool {
-        self.keyframe_wait.take_if(|_| {
-            *kind == TrackKind::Audio || metadata.keyframe || metadata.edits.removes_payload()
-        });
-        let Some(KeyframeWait { first_frame_at }) = &mut self.keyframe_wait else { return false };
-        let now = self.host.clock.now();
-        if first_frame_at.is_none() {
-            self.reader.request_source_keyframe(metadata.track.clone());
-        }
-        if now - *first_frame_at.get_or_insert(now) >= SOURCE_KEYFRAME_TIMEOUT
-            || !metadata.edits.is_empty()
-        {
-            self.reader.request_keyframe(metadata.track.clone());
-        }
-        true
     }
 
     async fn report_still_pictures(&mut self, now: SessionTimestamp) {
@@ -216,13 +201,14 @@ impl SourceOutput {
         }
     }
 
-    fn write_frame(&mut self, now: SessionTimestamp, frame: &DeliveredFrame) {
+    fn write_frame(
+        &mut self,
+        now: SessionTimestamp,
+        frame: &DeliveredFrame,
+    ) -> Option<WithholdReason> {
         let metadata = &frame.metadata;
-        let Some(index) = self.track_names.iter().position(|name| **name == *metadata.track) else {
-            return;
-        };
-        let payload = if frame.format.is_empty() { &frame.payload } else { &frame.format };
-        let result = self.output.handle_frame(now, index, metadata, payload);
+        let index = self.track_names.iter().position(|name| **name == *metadata.track)?;
+        let result = self.output.handle_frame(now, index, metadata, select_payload(frame));
         if result.is_ok() {
             self.picture_edits[index] = metadata.edits.clone();
         }
@@ -251,7 +237,21 @@ impl SourceOutput {
                 stream.record_warning(reason);
             }
         });
+        result.err()
     }
+}
+
+/// Returns the frame's payload, or its format if an edit has removed that.
+pub(crate) fn select_payload(frame: &DeliveredFrame) -> &Bytes {
+    if frame.format.is_empty() { &frame.payload } else { &frame.format }
+}
+
+/// Keeps a recording from starting with black of another size than its pictures.
+fn can_start_recording(DeliveredFrame { metadata, kind, payload, .. }: &DeliveredFrame) -> bool {
+    *kind == TrackKind::Audio
+        || metadata.keyframe
+        || metadata.edits.removes_payload()
+        || AccessUnit::parse(payload).is_recovery_point()
 }
 
 fn is_received_by(track: &Track, host_id: HostId) -> bool {

@@ -390,6 +390,13 @@ impl HostCore {
         self.member.as_mut().is_some_and(|member| member.publisher.request_stage_keyframe(track))
     }
 
+    /// As [`Self::request_stage_keyframe`]. With `may_replace_source`, the stage provides the keyframe
+    /// also if its pictures must then replace the encoder's for all subscribers.
+    pub fn request_recording_keyframe(&mut self, track: &str, may_replace_source: bool) -> bool {
+        let publisher = self.member.as_mut().map(|member| &mut member.publisher);
+        publisher.is_some_and(|it| it.request_recording_keyframe(track, may_replace_source))
+    }
+
     /// Tells the readers of this host's video tracks that their latest pictures are still current.
     /// `has_live_source` gets the name of each idle track, without the host prefix.
     pub fn announce_still_pictures(

@@ -13,6 +13,8 @@ enum FrameState {
     FollowsLoss,
     /// It is not sent, and no reader needs it.
     Skipped,
+    /// Only the publisher's own readers get it.
+    Omitted,
 }
 
 #[derive(Default)]
@@ -40,9 +42,25 @@ impl FrameChain {
 
     /// Leaves out the frame `sequence` without a gap, unless it follows a loss.
     pub fn skip_frame(&mut self, sequence: u64) {
+        self.replace_continuous_state(sequence, FrameState::Skipped);
+    }
+
+    /// As `skip_frame`, only for subscribers.
+    pub fn omit_frame(&mut self, sequence: u64) {
+        self.replace_continuous_state(sequence, FrameState::Omitted);
+    }
+
+    fn replace_continuous_state(&mut self, sequence: u64, new_state: FrameState) {
         if let Some(state @ FrameState::Continuous) = self.frames.get_mut(&sequence) {
-            *state = FrameState::Skipped;
+            *state = new_state;
         }
+    }
+
+    /// As `take_predecessor`, for the publisher's own readers. It forgets nothing.
+    pub fn find_local_predecessor(&self, sequence: u64) -> Option<u64> {
+        let mut earlier = self.frames.range(..sequence);
+        let (predecessor, _) = earlier.rfind(|(_, state)| **state != FrameState::Skipped)?;
+        (*self.frames.get(&sequence)? != FrameState::FollowsLoss).then_some(*predecessor)
     }
 
     pub fn get_last_sequence(&self) -> Option<u64> {
@@ -53,7 +71,8 @@ impl FrameChain {
     /// forgets all frames before `sequence`.
     pub fn take_predecessor(&mut self, sequence: u64) -> Option<u64> {
         let earlier = self.frames.extract_if(..sequence, |_, _| true);
-        let (predecessor, _) = earlier.filter(|(_, state)| *state != FrameState::Skipped).last()?;
+        let is_needed = |state| !matches!(state, FrameState::Skipped | FrameState::Omitted);
+        let (predecessor, _) = earlier.filter(|(_, state)| is_needed(*state)).last()?;
         (self.frames.get(&sequence) == Some(&FrameState::Continuous)).then_some(predecessor)
     }
 }

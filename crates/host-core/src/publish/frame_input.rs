@@ -50,13 +50,22 @@ impl PublishedTrack {
         if !kind.is_h264() {
             size_check.clone()?;
         }
-        let frame = self.admit_frame(context, submitted, timestamp, captured_at)?;
+        let mut frame = self.admit_frame(context, submitted, timestamp, captured_at)?;
         let content = self.distribute_frame(context, input, submitted, kind, &frame, sequence)?;
-        let (payload, transfer_time) = match content {
-            Content::Source => (Some(submitted.payload), size_check?),
-            Content::Format => (Some(&submitted.annotations.format[..]), Duration::ZERO),
-            _ => (None, Duration::ZERO),
+        let size_check = if content == Content::Source { size_check } else { Ok(Duration::ZERO) };
+        // No decision about the network reaches a recording.
+        frame.is_local_only = content == Content::Skipped || size_check.is_err();
+        let content = match content {
+            _ if !frame.is_local_only => content,
+            _ if input == 0 && context.has_local_readers => Content::Source,
+            _ => Content::Skipped,
         };
+        let payload = match content {
+            Content::Source => Some(submitted.payload),
+            Content::Format => Some(&submitted.annotations.format[..]),
+            _ => None,
+        };
+        let (is_sent, is_silent) = (payload.is_some() && !frame.is_local_only, frame.is_silent);
         let mut is_excess = false;
         if let Some(payload) = payload {
             let (queue, keyframe) = (&mut self.streams[input].queue, submitted.metadata.keyframe);
@@ -70,14 +79,23 @@ impl PublishedTrack {
             }
         }
         self.flush_queues(context);
+        let transfer_time = size_check?;
         // The new subscriber's own request would arrive a round trip later.
-        if payload.is_some() && self.streams[input].needs_keyframe {
+        if is_sent && self.streams[input].needs_keyframe {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
         }
         context.links.events.counters.published_frames += 1;
         self.check_programs(&context.relay.delivery.off_air, submitted)?;
         let (incarnation, warning) = (context.incarnation, self.find_warning(now, input));
-        Ok(PublishReceipt { incarnation, sequence, timestamp, transfer_time, is_excess, warning })
+        Ok(PublishReceipt {
+            incarnation,
+            sequence,
+            timestamp,
+            transfer_time,
+            is_excess,
+            is_silent,
+            warning,
+        })
     }
 
     /// Returns `session_time`, unless the stream's previous frame is still ahead of it.
@@ -200,6 +218,7 @@ impl PublishedTrack {
             edit_version,
             edits,
             is_held,
+            is_local_only: false,
             is_encoder_keyframe,
             is_silent,
         })
@@ -253,7 +272,7 @@ impl PublishedTrack {
             _ if removes_payload => Ok(Content::Format),
             _ if reveals_muted_audio => Ok(Content::Lost),
             _ if is_omitted => {
-                stream.chain.skip_frame(sequence);
+                stream.chain.omit_frame(sequence);
                 Ok(Content::Skipped)
             }
             PayloadKind::Undeclared { .. } if !is_unedited => {

@@ -130,6 +130,12 @@ impl PublishedTrack {
     ) -> bool {
         let now = context.links.now;
         let captured_at = frame.captured_at.min(now);
+        if index == 0 {
+            self.deliver_local_frame(context, sequence, frame, keyframe, payload);
+        }
+        if frame.is_local_only {
+            return false;
+        }
         self.complete_switch(now, index, sequence);
         if keyframe {
             self.complete_swap(index);
@@ -146,7 +152,7 @@ impl PublishedTrack {
             stream.chain.discard_frame(sequence);
             return is_excess;
         }
-        let last_sent_sequence = stream.last_sent_sequence.replace(sequence);
+        stream.last_sent_sequence = Some(sequence);
         let previous_sequence = stream.chain.take_predecessor(sequence);
         let timestamps = [Some(frame.timestamp), stream.newest_sent_timestamp];
         let earliest_content =
@@ -173,36 +179,56 @@ impl PublishedTrack {
             stream.is_keyframe_pending &= !keyframe;
         }
         self.record_sent_frame(now, index, keyframe && !frame.is_held);
-        if index == 0 && context.has_local_readers {
-            let (record, payload) =
-                (&context.relay.delivery.off_air, Bytes::copy_from_slice(payload));
-            let (payload, format) = match frame.edits.removes_payload() {
-                true => (Bytes::new(), payload),
-                false => (payload, Bytes::new()),
-            };
-            context.links.events.push_event(HostEvent::FramePublished(DeliveredFrame {
-                metadata: FrameMetadata {
-                    track: self.descriptor.name.as_str().into(),
-                    incarnation: context.incarnation,
-                    sequence,
-                    timestamp_us: frame.timestamp,
-                    keyframe,
-                    edits: frame.edits.clone(),
-                    rendition: 0,
-                    gap: previous_sequence
-                        .map_or(sequence > 0, |it| Some(it) != last_sent_sequence),
-                    silent: frame.is_silent,
-                    delay_us: to_microseconds_u32(now - captured_at),
-                },
-                previous_sequence,
-                kind: self.descriptor.kind,
-                bus: record.select_bus(self.id, Audience::Publisher, earliest_content),
-                is_talkback: record.is_talkback(self.id, earliest_content),
-                payload,
-                format,
-                expires_at: captured_at + FRAME_LIFETIME,
-            }));
-        }
         is_excess
+    }
+
+    /// Call it before the frame is sent to subscribers.
+    fn deliver_local_frame(
+        &mut self,
+        context: &mut SendContext,
+        sequence: u64,
+        frame: &AdmittedFrame,
+        keyframe: bool,
+        payload: &[u8],
+    ) {
+        let (now, stream) = (context.links.now, &mut self.streams[0]);
+        if Some(sequence) <= stream.last_local_sequence {
+            return;
+        }
+        let last_sequence = stream.last_local_sequence.replace(sequence);
+        if !context.has_local_readers {
+            return;
+        }
+        let (captured_at, previous_sequence) =
+            (frame.captured_at.min(now), stream.chain.find_local_predecessor(sequence));
+        let timestamps = [Some(frame.timestamp), stream.newest_sent_timestamp];
+        let earliest_content =
+            find_earliest_content(self.descriptor.kind, timestamps, frame.input_delay);
+        let (record, payload) = (&context.relay.delivery.off_air, Bytes::copy_from_slice(payload));
+        let (payload, format) = match frame.edits.removes_payload() {
+            true => (Bytes::new(), payload),
+            false => (payload, Bytes::new()),
+        };
+        context.links.events.push_event(HostEvent::FramePublished(DeliveredFrame {
+            metadata: FrameMetadata {
+                track: self.descriptor.name.as_str().into(),
+                incarnation: context.incarnation,
+                sequence,
+                timestamp_us: frame.timestamp,
+                keyframe,
+                edits: frame.edits.clone(),
+                rendition: 0,
+                gap: previous_sequence.map_or(sequence > 0, |it| Some(it) != last_sequence),
+                silent: frame.is_silent,
+                delay_us: to_microseconds_u32(now - captured_at),
+            },
+            previous_sequence,
+            kind: self.descriptor.kind,
+            bus: record.select_bus(self.id, Audience::Publisher, earliest_content),
+            is_talkback: record.is_talkback(self.id, earliest_content),
+            payload,
+            format,
+            expires_at: captured_at + FRAME_LIFETIME,
+        }));
     }
 }

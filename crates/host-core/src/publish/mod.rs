@@ -69,6 +69,7 @@ pub struct PublishReceipt {
     pub transfer_time: Duration,
     /// Whether the frame exceeds the track's bitrate, and so uses only idle uplinks.
     pub is_excess: bool,
+    pub is_silent: bool,
     pub warning: Option<StageWarning>,
 }
 
@@ -450,6 +451,12 @@ impl Publisher {
         self.find_track(track).is_some_and(|track| {
             track.streams[0].request_stage_keyframe(track.viewers.contains(&host))
         })
+    }
+
+    /// As `request_stage_keyframe`, for a recording.
+    pub fn request_recording_keyframe(&mut self, track: &str, may_replace_source: bool) -> bool {
+        self.find_track(track)
+            .is_some_and(|track| track.streams[0].request_stage_keyframe(may_replace_source))
     }
 
     pub fn find_tracks_over_bitrate(&self, now: MonotonicTime) -> Vec<TrackId> {

@@ -37,6 +37,8 @@ pub(super) struct AdmittedFrame {
     pub edits: EditSet,
     /// Whether only local readers may get it.
     pub is_held: bool,
+    /// Whether only this host's own readers get it, because it is silent or exceeds the uplink.
+    pub is_local_only: bool,
     pub is_encoder_keyframe: bool,
     pub is_silent: bool,
 }

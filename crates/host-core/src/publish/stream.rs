@@ -85,6 +85,8 @@ pub(super) struct PublishedStream {
     pub stage_output: StageOutputState,
     pub queue: OutputQueue,
     pub last_sent_sequence: Option<u64>,
+    /// Includes the frames that only this host's own readers got.
+    pub last_local_sequence: Option<u64>,
     /// The greatest timestamp sent since the latest keyframe.
     pub newest_sent_timestamp: Option<SessionTimestamp>,
     /// The newest segment, and the time of its latest frame or else of its start.

@@ -777,6 +777,29 @@ fn a_rendition_of_the_stage_is_refused_with_its_source() {
 }
 
 #[test]
+fn a_keyframe_that_exceeds_the_uplink_reaches_the_own_readers_of_its_host() {
+    let mut show = Show::start(false);
+    let network = &mut show.network;
+    network.hosts[0].core.set_local_readers(true);
+    for (unit_type, size) in [(0x65, 10), (0x41, 10), (0x65, 2_000_000), (0x41, 10)] {
+        let payload = [&[0, 0, 1, unit_type][..], &vec![7; size]].concat();
+        assert_eq!(network.publish_frame(None, unit_type == 0x65, &payload).is_ok(), size == 10);
+        network.advance_time(INTERVAL_MS);
+    }
+    network.advance_time(400);
+    let describe = |frame: &DeliveredFrame| (frame.metadata.sequence, frame.metadata.gap);
+    let local = network.hosts[0].events.iter().filter_map(|event| match event {
+        HostEvent::FramePublished(frame) => Some(describe(frame)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(local), [0, 1, 2, 3].map(|sequence| (sequence, false)));
+    assert_eq!(
+        Vec::from_iter(network.hosts[1].frames.iter().map(describe))[1..],
+        [(1, false), (3, true)]
+    );
+}
+
+#[test]
 fn a_keyframe_that_exceeded_the_uplink_hides_no_later_refusal_from_a_rendition() {
     let mut show = Show::start(false);
     let keyframe = [&[0, 0, 1, 0x65][..], &vec![7; 2_000_000]].concat();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trackmesh_host_core::FrameAnnotations;
+use trackmesh_host_core::{FrameAnnotations, HostEvent};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::ids::StreamId;
@@ -129,6 +129,24 @@ fn a_lossy_link_repeats_audio_sooner_than_a_retransmission() {
     }
     // A retransmission follows the next frame and a round trip, and so takes 80 ms.
     assert_delivery(&mut network, 1, 78);
+}
+
+#[test]
+fn the_own_readers_of_a_host_get_the_frames_that_the_network_does_not() {
+    let mut network = start_voice(25_000_000, &TREE);
+    network.hosts[0].core.set_local_readers(true);
+    publish_audio(&mut network, 45, true);
+    publish_audio(&mut network, 5, false);
+    network.advance_time(400);
+    assert_eq!(network.get_sequences(1)[50..], [50, 60, 70, 80, 90, 95, 96, 97, 98, 99]);
+    assert!(network.hosts[1].frames[1..].iter().all(|frame| !frame.metadata.gap));
+    let local = network.hosts[0].events.iter().filter_map(|event| match event {
+        HostEvent::FramePublished(it) => {
+            Some((it.metadata.sequence, it.previous_sequence, it.metadata.gap))
+        }
+        _ => None,
+    });
+    assert!(local.eq((50..100).map(|sequence| (sequence, Some(sequence - 1), false))));
 }
 
 #[test]

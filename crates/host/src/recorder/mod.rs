@@ -1,6 +1,9 @@
 //! Records each of the host's own tracks to files while the manifest says so.
 
+mod file_names;
+mod keyframe_need;
 mod segment_writer;
+mod track_recorder;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -8,13 +11,14 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use trackmesh_media::ingest::TrackTarget;
 use trackmesh_protocol::api::{RecordingState, RecordingStatus};
 use trackmesh_protocol::ids::TrackId;
-use trackmesh_protocol::manifest::Track;
 
-use self::segment_writer::{SegmentWriter, SharedState, WriterOptions, WriterState};
+use self::file_names::build_directory_name;
+use self::segment_writer::WriterState;
+use self::track_recorder::TrackRecording;
 use crate::handle::{HostError, HostHandle};
-use crate::output::SourceOutput;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// A disk that hangs delays the exit of the process by this much.
@@ -43,11 +47,6 @@ impl RecorderTask {
             );
         }
     }
-}
-
-struct TrackRecording {
-    task: AbortOnDropHandle<()>,
-    state: SharedState,
 }
 
 struct Recorder {
@@ -102,17 +101,22 @@ impl Recorder {
         let mut status =
             RecordingStatus { directory: self.status.directory.clone(), ..Default::default() };
         if let Some(take_number) = take_number {
-            let directory =
-                self.root_directory.join(format!("{}_take-{take_number}", escape_name(&session)));
+            let directory = self.root_directory.join(build_directory_name(&session, take_number));
             for (id, track) in manifest.tracks.iter().filter(|(_, it)| it.publisher == host_id) {
                 if !manifest.is_talkback(track) {
                     let recording = previous.remove(&(take_number, *id));
-                    let recording =
-                        recording.unwrap_or_else(|| self.start_track(&directory, track));
+                    let recording = recording.unwrap_or_else(|| {
+                        TrackRecording::start(
+                            &self.host,
+                            directory.clone(),
+                            track,
+                            &self.writer_threads,
+                        )
+                    });
                     self.recordings.insert((take_number, *id), recording);
                 }
             }
-            status = self.describe_take(&directory);
+            status = self.describe_take(&directory).await?;
         }
         if status != self.status {
             let RecordingStatus { state, directory, error } = &status;
@@ -126,47 +130,34 @@ impl Recorder {
         Ok(())
     }
 
-    fn start_track(&self, directory: &Path, track: &Track) -> TrackRecording {
-        let names = Vec::from_iter(track.name.split('/').map(escape_name));
-        let options = WriterOptions::new(directory.into(), names.join("_"));
-        let writer = SegmentWriter::start(options, &self.writer_threads);
-        let state = writer.state.clone();
-        let task = tokio::spawn(record_track(self.host.clone(), track.name.clone(), writer));
-        TrackRecording { task: AbortOnDropHandle::new(task), state }
-    }
-
-    fn describe_take(&self, directory: &Path) -> RecordingStatus {
-        let states = self.recordings.values().map(|recording| recording.state.lock().clone());
-        let (state, error) = match states.max().unwrap_or_default() {
-            WriterState::Waiting => (RecordingState::Waiting, None),
-            WriterState::Writing => (RecordingState::Recording, None),
-            WriterState::Failed(cause) => (RecordingState::Failed, Some(cause)),
-        };
-        RecordingStatus { state, directory: Some(directory.display().to_string()), error }
+    async fn describe_take(&self, directory: &Path) -> Result<RecordingStatus, HostError> {
+        let names = Vec::from_iter(self.recordings.values().map(|it| it.track_name.clone()));
+        let source_flags = self.host.call(move |state, now| {
+            Vec::from_iter(names.iter().map(|name| {
+                let track = name.split_once('/').unwrap_or_default().1.to_owned();
+                !state.publishers.is_vacant(now, TrackTarget { track, rendition: None })
+            }))
+        });
+        let recordings = self.recordings.values().zip(source_flags.await?);
+        let now = self.host.clock.now();
+        let states = recordings.filter_map(|(it, has_source)| it.find_state(now, has_source));
+        let (state, error) = summarize_states(states);
+        Ok(RecordingStatus { state, directory: Some(directory.display().to_string()), error })
     }
 }
 
-async fn record_track(host: HostHandle, track: String, mut writer: SegmentWriter) {
-    let mut output = match SourceOutput::open_recording(&host, &track).await {
-        Ok(output) => output,
-        Err(problem) => return writer.report_failure(problem.detail).await,
+/// Returns the worst state, and its cause.
+fn summarize_states(states: impl Iterator<Item = WriterState>) -> (RecordingState, Option<String>) {
+    let get_rank = |state: &WriterState| match state {
+        WriterState::Writing => 0,
+        WriterState::Waiting => 1,
+        WriterState::Failed(_) => 2,
     };
-    loop {
-        if writer.needs_segment() {
-            output.request_segment();
-        }
-        let Some(chunk) = output.read_chunk().await else { return };
-        writer.write_chunk(chunk);
+    match states.max_by_key(get_rank).unwrap_or_default() {
+        WriterState::Waiting => (RecordingState::Waiting, None),
+        WriterState::Writing => (RecordingState::Recording, None),
+        WriterState::Failed(cause) => (RecordingState::Failed, Some(cause)),
     }
-}
-
-/// Percent-encodes the ASCII characters other than letters, digits, `-` and `_`.
-fn escape_name(name: &str) -> String {
-    let escape_character = |character: char| match character {
-        '-' | '_' | 'a'..='z' | 'A'..='Z' | '0'..='9' | '\u{80}'.. => character.to_string(),
-        _ => format!("%{:02X}", character as u32),
-    };
-    name.chars().map(escape_character).collect()
 }
 
 #[cfg(test)]
@@ -174,6 +165,7 @@ mod tests {
     use trackmesh_media::output::{OutputChunk, SegmentStart};
     use trackmesh_protocol::time::SessionTimestamp;
 
+    use super::segment_writer::{SegmentWriter, WriterOptions};
     use super::*;
 
     #[tokio::test]
@@ -184,17 +176,12 @@ mod tests {
         let mut writer = SegmentWriter::start(options, &writer_threads);
         let segment_start = Some(SegmentStart { offset: 0, timestamp: SessionTimestamp(1) });
         writer.write_chunk(OutputChunk { packets: vec![1; 188], segment_start });
-        // As in `record_track`, the thread's queue stays open until the task is dropped.
+        // As in a `TrackRecording`, the thread's queue stays open until the task is dropped.
         let task = AbortOnDropHandle::new(tokio::spawn(async move {
             let _writer = writer;
             std::future::pending().await
         }));
         RecorderTask { task, writer_threads }.finish_files().await;
         assert_eq!(std::fs::read(directory.path().join("camera_1.ts")).unwrap(), [1; 188]);
-    }
-
-    #[test]
-    fn a_name_cannot_leave_the_directory() {
-        assert_eq!(escape_name(r"..\C: 星街_2"), "%2E%2E%5CC%3A%20星街_2");
     }
 }

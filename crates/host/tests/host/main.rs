@@ -5,3 +5,4 @@ mod fixture;
 mod ingest;
 mod lifecycle;
 mod media;
+mod recordings;

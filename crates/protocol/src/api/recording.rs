@@ -33,10 +33,10 @@ pub struct RecordingStatus {
 pub enum RecordingState {
     #[default]
     Stopped,
-    /// The host is to record, and has had no frame that can start a file, or is not connected.
+    /// The host is to record, and is not connected, has had no frame, or waits for a keyframe of a track.
     Waiting,
     Recording,
-    /// The disk is full, too slow or not writable. The host retries.
+    /// The disk is full, too slow or not writable, or a track's frames cannot be recorded. The host retries.
     Failed,
     /// The crew has stopped the recording, and the host has not confirmed that.
     Stopping,

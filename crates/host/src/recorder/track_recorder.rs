@@ -1,0 +1,184 @@
+//! Writes the frames of one track to its files, and tells when it cannot.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use trackmesh_media::output::{MpegTsOutput, WithholdReason};
+use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::time::MonotonicTime;
+
+use super::file_names::{SOURCE_FORMAT_SUFFIX, build_file_prefix};
+use super::keyframe_need::{KeyframeNeed, KeyframeSupplier, KeyframeUrgency};
+use super::segment_writer::{SegmentWriter, SharedState, WriterOptions, WriterState};
+use crate::driver::Call;
+use crate::handle::HostHandle;
+use crate::output::{OutputStep, SourceOutput, select_payload};
+
+/// A shorter wait for a keyframe within a file is no change of state.
+const WAITING_TIMEOUT: Duration = Duration::from_secs(3);
+/// Exceeds the time after which the media stage provides a keyframe.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Since when the track's frames are left out of its files without an edit, and why.
+type Withholding = Option<(MonotonicTime, WithholdReason)>;
+
+/// Records until it is dropped.
+pub(super) struct TrackRecording {
+    pub task: AbortOnDropHandle<()>,
+    /// `HOST/TRACK`.
+    pub track_name: String,
+    writer_state: SharedState,
+    withholding: Arc<Mutex<Withholding>>,
+}
+
+struct TrackRecorder {
+    host: HostHandle,
+    track: Track,
+    directory: PathBuf,
+    writer_threads: TaskTracker,
+    writer: SegmentWriter,
+    withholding: Arc<Mutex<Withholding>>,
+    keyframe_need: Option<KeyframeNeed>,
+    /// The track's main files convert audio to its first format, so that they can be joined. These
+    /// keep the source's frames meanwhile.
+    source_files: Option<(MpegTsOutput, SegmentWriter)>,
+}
+
+impl TrackRecording {
+    pub fn start(
+        host: &HostHandle,
+        directory: PathBuf,
+        track: &Track,
+        threads: &TaskTracker,
+    ) -> Self {
+        let options = WriterOptions::new(directory.clone(), build_file_prefix(&track.name));
+        let recorder = TrackRecorder {
+            host: host.clone(),
+            track: track.clone(),
+            directory,
+            writer_threads: threads.clone(),
+            writer: SegmentWriter::start(options, threads),
+            withholding: Arc::default(),
+            keyframe_need: None,
+            source_files: None,
+        };
+        Self {
+            track_name: track.name.clone(),
+            writer_state: recorder.writer.state.clone(),
+            withholding: recorder.withholding.clone(),
+            task: AbortOnDropHandle::new(tokio::spawn(recorder.record_frames())),
+        }
+    }
+
+    /// Returns `None` for a track that has had no frame, and has no source.
+    pub fn find_state(&self, now: MonotonicTime, has_source: bool) -> Option<WriterState> {
+        let withholding = self.withholding.lock().filter(|_| has_source);
+        match (self.writer_state.lock().clone(), withholding) {
+            (state @ WriterState::Failed(_), _) => Some(state),
+            (_, Some((since, reason))) if now - since >= FAILURE_TIMEOUT => Some(
+                WriterState::Failed(format!("track={} is not recorded: {reason}", self.track_name)),
+            ),
+            (_, Some((since, _))) if now - since >= WAITING_TIMEOUT => Some(WriterState::Waiting),
+            (WriterState::Waiting, _) if !has_source => None,
+            (state, _) => Some(state),
+        }
+    }
+}
+
+impl TrackRecorder {
+    async fn record_frames(mut self) {
+        let mut source = match SourceOutput::open_recording(&self.host, &self.track).await {
+            Ok(source) => source,
+            Err(problem) => return self.writer.report_failure(problem.detail).await,
+        };
+        while let Some(step) = source.read_step().await {
+            self.record_withholding(&step);
+            match self.track.kind {
+                TrackKind::Audio => self.write_source_files(&source.output, &step),
+                TrackKind::Video => self.review_keyframe_need(&source.output, &step),
+            }
+            if !step.chunk.packets.is_empty() {
+                self.writer.write_chunk(step.chunk);
+                source.output.is_segment_requested |= self.writer.needs_segment();
+            }
+        }
+    }
+
+    fn record_withholding(&self, step: &OutputStep) {
+        let Some((_, reason)) = &step.frame else { return };
+        let mut withholding = self.withholding.lock();
+        let since = withholding.map_or_else(|| self.host.clock.now(), |(since, _)| since);
+        let reason = reason.filter(|reason| !matches!(reason, WithholdReason::Edited(_)));
+        *withholding = reason.map(|reason| (since, reason));
+    }
+
+    fn write_source_files(
+        &mut self,
+        main: &MpegTsOutput,
+        OutputStep { now, frame, .. }: &OutputStep,
+    ) {
+        if let Some((frame, reason)) = frame {
+            let payload = select_payload(frame);
+            // A new output would not know that the frame follows a muted one.
+            let is_converted = reason.is_none() && main.changes_audio_format(0, payload);
+            self.source_files.take_if(|(output, _)| output.changes_audio_format(0, payload));
+            if is_converted && self.source_files.is_none() {
+                let prefix = build_file_prefix(&self.track.name) + SOURCE_FORMAT_SUFFIX;
+                let options = WriterOptions::new(self.directory.clone(), prefix);
+                let writer = SegmentWriter::start(options, &self.writer_threads);
+                self.source_files =
+                    Some((MpegTsOutput::create_recording(TrackKind::Audio), writer));
+            }
+            if let Some((output, _)) = &mut self.source_files {
+                // The main files report a withheld frame.
+                output.handle_frame(*now, 0, &frame.metadata, payload).ok();
+            }
+        }
+        if let Some((output, writer)) = &mut self.source_files {
+            let chunk = output.take_chunk(*now);
+            if !chunk.packets.is_empty() {
+                writer.write_chunk(chunk);
+                output.is_segment_requested |= writer.needs_segment();
+            }
+        }
+    }
+
+    fn review_keyframe_need(&mut self, output: &MpegTsOutput, step: &OutputStep) {
+        let now = self.host.clock.now();
+        let is_writing = *self.writer.state.lock() == WriterState::Writing;
+        let urgency = match output.is_segment_requested {
+            _ if self.withholding.lock().is_some() => Some(KeyframeUrgency::Interruption),
+            true if is_writing => Some(KeyframeUrgency::Rotation),
+            true => Some(KeyframeUrgency::Interruption),
+            false => None,
+        };
+        if self.keyframe_need.as_ref().map(|need| need.urgency) != urgency {
+            self.keyframe_need = urgency.map(|urgency| KeyframeNeed::new(now, urgency));
+        }
+        let Some(need) = &mut self.keyframe_need else { return };
+        if let Some((frame, _)) = &step.frame {
+            need.record_frame(now, !frame.metadata.edits.is_empty());
+        }
+        if let Some(supplier) = need.take_request(now) {
+            self.request_keyframe(supplier);
+        }
+    }
+
+    /// A request that finds the call queue full is repeated like any other.
+    fn request_keyframe(&self, supplier: KeyframeSupplier) {
+        let name = self.track.local_name().to_owned();
+        let call: Call = Box::new(move |state, _| {
+            if supplier == KeyframeSupplier::Encoder
+                || !state
+                    .core
+                    .request_recording_keyframe(&name, supplier == KeyframeSupplier::Stage)
+            {
+                state.publishers.request_keyframe(name, None);
+            }
+        });
+        self.host.calls.try_send(call).ok();
+    }
+}
