@@ -1,7 +1,7 @@
 // Buttons and forms. A repeated click is one action.
 
 import { createElement } from "../common/dom.js";
-import { showNotice } from "./notice.js";
+import { removeFailure, showNotice } from "./notice.js";
 import { sleep } from "../common/sleep.js";
 
 /** @import { Session } from "./session.js" */
@@ -23,6 +23,7 @@ const busyActions = new Map();
  * @param {() => unknown} action
  */
 async function runAction(name, action) {
+  removeFailure(name);
   try {
     await action();
   } catch (error) {

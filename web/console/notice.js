@@ -6,6 +6,17 @@ const DURATIONS_MS = { good: 4000, bad: 15_000 };
 const MAX_NOTICE_COUNT = 5;
 
 /**
+ * Removes the failure of an action that is tried again.
+ *
+ * @param {string} actionName
+ */
+export function removeFailure(actionName) {
+  for (const notice of document.querySelectorAll("#notices .bad")) {
+    if (notice.textContent.endsWith(`(${actionName})`)) notice.remove();
+  }
+}
+
+/**
  * Replaces the previous success. A failure stays for its whole duration.
  *
  * @param {string} text

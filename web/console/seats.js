@@ -7,6 +7,23 @@ import { getPublisher } from "./analysis.js";
 import { isEqual, replaceSlotSource } from "./layout-merge.js";
 
 /**
+ * Lists the tracks that `operations` add beside a host's only one of their kind. An encoder whose
+ * URL names no track can no longer choose between them.
+ *
+ * @param {Manifest} manifest
+ * @param {Operation[]} operations
+ */
+export function listAmbiguousTracks({ tracks }, operations) {
+  return operations.flatMap(({ op, track = "", kind }) => {
+    if (op !== "add_track") return [];
+    const existing = tracks.filter(
+      (it) => it.kind === kind && getPublisher(it.track) === getPublisher(track),
+    );
+    return existing.length === 1 ? { added: track, existing: existing[0].track } : [];
+  });
+}
+
+/**
  * Gives each of the two hosts the other's slots, subscribers, subscriptions and layout, live and in
  * every scene. A host's name in a label follows. A seat is on the program bus: each host keeps
  * its monitor subscriptions, and also gets the talkback that the other has from a third host.
@@ -78,14 +95,21 @@ export function buildSeatSwap(manifest, first, second) {
     const [host, layout] = [swapHost(previousHost), swapLayout(previousLayout)];
     if (!isEqual(layouts.get(host), layout)) operations.push({ op: "set_layout", host, layout });
   }
+  const monitorKeys = new Set(
+    [...monitor, ...expected.values()].filter(({ bus }) => bus === "monitor").map(getKey),
+  );
   for (const [name, { hosts }] of Object.entries(manifest.scenes)) {
     const [previous, entries] = [false, true].map((isSwapped) =>
       Object.entries(hosts).map(([host, { subscriptions, layout }]) => [
         isSwapped ? swapHost(host) : host,
         {
           // Without a bus, a stored scene would take that of the host's current subscription.
+          // Stating each one would make the change of a large show exceed the size of a request.
           subscriptions: subscriptions.map(({ track, bus = "program", ...settings }) => {
-            return { ...settings, bus, track: isSwapped ? swapTrack(track) : track };
+            const storedTrack = isSwapped ? swapTrack(track) : track;
+            const key = getKey({ host: isSwapped ? swapHost(host) : host, track: storedTrack });
+            const isStated = bus !== "program" || monitorKeys.has(key);
+            return { ...settings, bus: isStated ? bus : undefined, track: storedTrack };
           }),
           layout: isSwapped ? swapLayout(layout) : layout,
         },

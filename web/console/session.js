@@ -24,6 +24,7 @@ const HISTORY_LENGTH = 100;
 const MAX_SAVE_ATTEMPTS = 20;
 /** Covers a change of replica. A later save would no longer be what the user expects. */
 const QUEUE_TIMEOUT_MS = 4000;
+const MONITOR_ERROR = "trackmesh monitor, which serves it, does not answer. Start that again";
 
 export class Session {
   /** Set before the first call of `handleState`. */
@@ -77,7 +78,14 @@ export class Session {
       this.#seenManifest ??= manifest;
       setTimeout(() => signal.aborted || (this.#seenManifest = manifest), REACTION_TIME_MS);
     };
-    const reportError = (/** @type {unknown} */ error) => signal.aborted || handleError(error);
+    let refreshCount = 0;
+    const reportError = async (/** @type {unknown} */ error) => {
+      const previousCount = refreshCount;
+      const hasLostMonitor =
+        this.monitorHost && !(error instanceof ApiError) && !(await probeMonitor());
+      if (!signal.aborted && refreshCount === previousCount)
+        handleError(hasLostMonitor ? new Error(MONITOR_ERROR) : error);
+    };
     let [revision, refreshedAt, hasRole] = [-1, 0, false];
     while (!signal.aborted) {
       const timer = setTimeout(() => {
@@ -96,6 +104,7 @@ export class Session {
         if (summary.revision !== revision || isDue || hasImminentEdit(this.state)) {
           [revision, refreshedAt] = [summary.revision, performance.now()];
           await this.#refreshState();
+          refreshCount += 1;
         }
       } catch (error) {
         revision = -1;
@@ -374,6 +383,14 @@ export class Session {
   listHostsWithDrafts() {
     return [...this.layoutDrafts].flatMap(([host, draft]) => (draft.isModified() ? host : []));
   }
+}
+
+/** Returns whether the monitor that serves this page, and forwards its requests, answers. */
+function probeMonitor() {
+  return fetch("/healthz", { signal: AbortSignal.timeout(STALE_TIMEOUT_MS) }).then(
+    () => true,
+    () => false,
+  );
 }
 
 /** @param {string} path */

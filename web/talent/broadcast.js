@@ -6,6 +6,13 @@ const COPIED_LABEL_MS = 2000;
 /** A page that is not on the daemon's machine is a guest's, who has no broadcast of their own. */
 export const IS_GUEST = !["127.0.0.1", "[::1]", "localhost"].includes(location.hostname);
 
+/** The label that explains each outage. A guest has no invitation file and no trackmesh. */
+export const OUTAGE_LABELS = /** @type {const} */ ({
+  unreachable: IS_GUEST ? "guestUnreachable" : "unreachable",
+  not_joined: IS_GUEST ? "guestUnreachable" : "notJoined",
+  unauthorized: IS_GUEST ? "guestTokenHelp" : "tokenHelp",
+});
+
 /**
  * Creates the panel with the URL for OBS, and the picture of this host's layout. Only a guest's page
  * starts with that picture, because it takes as much CPU time as the broadcast does.

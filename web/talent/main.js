@@ -1,7 +1,7 @@
 /** @import { LabelKey } from "./language.js" */
 import { createElement } from "../common/dom.js";
 import { takeToken } from "../compositor/options.js";
-import { IS_GUEST } from "./broadcast.js";
+import { IS_GUEST, OUTAGE_LABELS } from "./broadcast.js";
 import { isCaptureSupported } from "./capture/devices.js";
 import { canCaptureInBackground } from "./capture/frame-source.js";
 import { pollHost } from "./host-poller.js";
@@ -12,6 +12,7 @@ import { Studio } from "./studio.js";
 const LOCK_NAME = "trackmesh-talent";
 /** After a reload, the previous document holds the lock for a moment. */
 const LOCK_REPORT_DELAY_MS = 1000;
+const TOKEN_TITLE = IS_GUEST ? "guestTokenTitle" : "tokenTitle";
 
 /** @type {Studio | undefined} */
 let studio;
@@ -21,7 +22,7 @@ addEventListener("hashchange", () => findToken() !== token && location.reload())
 
 if (!isSecureContext) showMessage("insecureTitle", "insecureHelp");
 else if (!isBrowserSuitable()) showMessage("browserTitle", "browserHelp");
-else if (!token) showMessage("tokenTitle", "tokenHelp");
+else if (!token) showMessage(TOKEN_TITLE, OUTAGE_LABELS.unauthorized);
 else acquireTabLock().then(() => followHost(token));
 
 /** A guest keeps the page in front, whereas a game or OBS covers that of a talent. */
@@ -86,8 +87,11 @@ function followHost(apiToken) {
     },
     onOutage(outage) {
       if (studio) studio.applyOutage(outage);
-      else if (outage === "unauthorized") showMessage("tokenTitle", "tokenHelp");
-      else showMessage("connectingTitle", outage === "not_joined" ? "notJoined" : "unreachable");
+      else
+        showMessage(
+          outage === "unauthorized" ? TOKEN_TITLE : "connectingTitle",
+          OUTAGE_LABELS[outage],
+        );
     },
   });
 }

@@ -3,7 +3,7 @@
 /** @import { Source } from "./source.js" */
 /** @import { Notice, Show } from "./types.js" */
 import { text } from "./language.js";
-import { countAudience, reachesDirector } from "./tally.js";
+import { countAudience, countUnserved, reachesDirector } from "./tally.js";
 
 /** The time in which a device that was just opened must send its first frame. */
 const START_TIMEOUT_MS = 3000;
@@ -28,7 +28,11 @@ export function describeTally(source, show, isOnAir) {
     if (!isOnAir) return { tone: "idle", label: text.previewOnly };
     const { state } = source.status;
     if (state !== "publishing") {
-      const hasFailed = state === "refused" || state === "encoder_failed" || hasLostSignal(source);
+      const hasFailed =
+        state === "refused" ||
+        state === "encoder_failed" ||
+        hasLostSignal(source) ||
+        Boolean(show.outage);
       return { tone: "hidden", label: hasFailed ? text.notSending : text.connecting };
     }
   }
@@ -53,7 +57,8 @@ export function describeTally(source, show, isOnAir) {
 export function describePageTally(tones, isOnAir, hasOutage) {
   if (tones.includes("live")) return { tone: "live", label: text.onAir };
   if (!isOnAir) return { tone: "idle", label: text.offAir };
-  if (hasOutage) return { tone: "hidden", label: text.connecting };
+  if (hasOutage) return { tone: "hidden", label: text.noConnection };
+  if (tones.every((tone) => tone === "idle")) return { tone: "idle", label: text.nothingSent };
   return { tone: "ready", label: text.standby };
 }
 
@@ -109,6 +114,7 @@ export function listSourceNotices(source, show) {
   const gainDb = operations.reduce((sum, it) => sum + (it.type === "gain" ? it.gain_db : 0), 0);
   const { broadcastCount, headphoneCount } = countAudience(show, track);
   const isOverBitrate = show.status.tracks_over_bitrate.includes(track.track);
+  const unservedCount = status.state === "publishing" ? countUnserved(show, track) : 0;
   const hasOther = hasOtherEncoder(source, show);
   /** @type {[Notice["severity"], string | boolean | null][]} */
   const candidates = [
@@ -118,6 +124,7 @@ export function listSourceNotices(source, show) {
     ["error", status.state === "refused" && `${text.refused} (${status.detail})`],
     ["warning", status.state === "publishing" && status.isCongested && text.congested],
     ["warning", status.state === "publishing" && status.isOverBitrate && text.tooDetailed],
+    ["warning", unservedCount > 0 && text.unserved(unservedCount)],
     ["warning", hasOther && isOverBitrate && text.overBitrate(track.bitrate_bps / 1000)],
     ["warning", hasOther && text.otherEncoder],
     ["warning", types.has("blank") && text.crewBlank],

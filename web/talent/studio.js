@@ -1,7 +1,7 @@
 /** @import { HostOutage, HostSnapshot, Notice, Show, Track } from "./types.js" */
 import { createElement } from "../common/dom.js";
 import { watchHost } from "../compositor/host-connection.js";
-import { IS_GUEST, createBroadcastPanel } from "./broadcast.js";
+import { IS_GUEST, OUTAGE_LABELS, createBroadcastPanel } from "./broadcast.js";
 import { mayCaptureOwnSound } from "./capture/devices.js";
 import { canCaptureInBackground } from "./capture/frame-source.js";
 import { renderNotices } from "./elements.js";
@@ -17,7 +17,7 @@ import { reachesDirector } from "./tally.js";
 
 const RENDER_INTERVAL_MS = 100;
 const MAX_LISTED_PEER_COUNT = 3;
-/** Links and the connection to the directors need this long after a start. */
+/** Links, routes and the connection to the directors need this long after a start. */
 const PROBLEM_REPORT_DELAY_MS = 3000;
 
 /** The page of a host that has joined: its sources, its headphones and its broadcast. */
@@ -26,8 +26,6 @@ export class Studio {
   #token;
   /** @type {Show} */
   #show;
-  /** @type {HostOutage | null} */
-  #outage = null;
   #isOnAir = false;
   #hasExpired = false;
   /** Of the latest snapshot. */
@@ -38,6 +36,8 @@ export class Studio {
   #devices = [];
   /** @type {Map<string | null, number>} When each peer, or as null the directors, became unreachable. */
   #unreachableSinceMs = new Map();
+  /** @type {Map<string, number>} When each subscription lost its route, by `SUBSCRIBER/HOST/TRACK`. */
+  #unservedSinceMs = new Map();
   #headphones;
   #title = createElement("h1");
   #subtitle = createElement("span", { className: "subtitle" });
@@ -56,7 +56,7 @@ export class Studio {
    */
   constructor(token, snapshot) {
     this.#token = token;
-    this.#show = { ...snapshot, composition: undefined, edits: new Map() };
+    this.#show = { ...snapshot, composition: undefined, edits: new Map(), isGuest: IS_GUEST };
     this.#contact = createContact(snapshot.pageState);
     this.#headphones = new HeadphonesPanel(token);
     this.#airButton.onclick = () => this.setOnAir(this.#airButton.ariaPressed !== "true");
@@ -104,25 +104,26 @@ export class Studio {
   /** @param {HostSnapshot} snapshot */
   applySnapshot(snapshot) {
     Object.assign(this.#show, snapshot);
-    this.#outage = null;
+    this.#show.outage = null;
     const contact = createContact(snapshot.pageState);
     if (this.#isOnAir && !canResume(this.#contact, contact)) this.#handleExpiry();
     this.#contact = contact;
     const { links } = snapshot.status;
     const peers = links.filter(({ reachable }) => !reachable).map(({ peer }) => peer);
-    this.#unreachableSinceMs = new Map(
-      (reachesDirector(snapshot.status) ? peers : [null, ...peers]).map((name) => [
-        name,
-        this.#unreachableSinceMs.get(name) ?? performance.now(),
-      ]),
+    const unreachable = reachesDirector(snapshot.status) ? peers : [null, ...peers];
+    this.#unreachableSinceMs = updateProblems(this.#unreachableSinceMs, unreachable);
+    const unserved = Object.entries(snapshot.status.unserved_subscribers).flatMap(
+      ([track, hosts]) => hosts.map((host) => `${host}/${track}`),
     );
+    this.#unservedSinceMs = updateProblems(this.#unservedSinceMs, unserved);
+    this.#show.unservedKeys = new Set(listLastingProblems(this.#unservedSinceMs));
     this.#updateSources();
     this.#render();
   }
 
   /** @param {HostOutage} outage */
   applyOutage(outage) {
-    this.#outage = outage;
+    this.#show.outage = outage;
     this.#show.connections = [];
     this.#show.status.tracks_with_source = [];
   }
@@ -235,7 +236,7 @@ export class Studio {
   }
 
   #render() {
-    const { status, manifest } = this.#show;
+    const { status, manifest, outage } = this.#show;
     const page = {
       isOnAir: this.#isOnAir,
       devices: this.#devices,
@@ -243,7 +244,8 @@ export class Studio {
       mayBeCaptured: this.#isOnAir && this.#listSources().some(mayCaptureThisPage),
     };
     const tones = [...this.#cards.values()].map((card) => card.render(this.#show, page).tone);
-    const tally = describePageTally(tones, this.#isOnAir, this.#outage !== null);
+    const tally = describePageTally(tones, this.#isOnAir, Boolean(outage));
+    this.element.classList.toggle("disconnected", Boolean(outage));
     this.#tally.dataset.tone = tally.tone;
     setText(this.#tally, tally.label);
     const title = `${tally.label} · ${status.name} · trackmesh`;
@@ -263,17 +265,9 @@ export class Studio {
 
   /** @returns {Notice[]} */
   #listNotices() {
-    if (this.#outage) {
-      const causes = {
-        unreachable: text.unreachable,
-        not_joined: text.notJoined,
-        unauthorized: text.tokenHelp,
-      };
-      return [{ severity: "error", text: causes[this.#outage] }];
-    }
-    const unreachable = [...this.#unreachableSinceMs]
-      .filter(([, sinceMs]) => performance.now() - sinceMs > PROBLEM_REPORT_DELAY_MS)
-      .map(([name]) => name);
+    const { outage } = this.#show;
+    if (outage) return [{ severity: "error", text: text[OUTAGE_LABELS[outage]] }];
+    const unreachable = listLastingProblems(this.#unreachableSinceMs);
     const absentHosts = this.#show.composition?.absent_hosts ?? [];
     const peers = unreachable.flatMap((name) => (name && !absentHosts.includes(name) ? name : []));
     const listedPeers = peers.slice(0, MAX_LISTED_PEER_COUNT);
@@ -287,6 +281,27 @@ export class Studio {
     ];
     return warnings.flatMap((it) => (it ? [{ severity: "warning", text: it }] : []));
   }
+}
+
+/**
+ * Returns when each of the current problems began.
+ *
+ * @template Key
+ * @param {Map<Key, number>} startsMs The previous result.
+ * @param {Key[]} keys
+ */
+function updateProblems(startsMs, keys) {
+  return new Map(keys.map((key) => [key, startsMs.get(key) ?? performance.now()]));
+}
+
+/**
+ * @template Key
+ * @param {Map<Key, number>} startsMs
+ */
+function listLastingProblems(startsMs) {
+  return [...startsMs]
+    .filter(([, startMs]) => performance.now() - startMs > PROBLEM_REPORT_DELAY_MS)
+    .map(([key]) => key);
 }
 
 /** A phone stops its camera when its screen locks. The lock ends whenever the page is hidden. */

@@ -3,22 +3,27 @@
 /**
  * Counts the present hosts whose broadcast uses one of this host's tracks, this host included, and
  * the others that play it only in their headphones. `outputCount` counts those that do not draw a
- * picture, and whose `/v1/output` can still air it.
+ * picture, and whose `/v1/output` can still air it. A host that the plan does not serve
+ * is in no count.
  *
  * @param {Show} show
  * @param {Track} track
  */
-export function countAudience({ manifest, composition, status, connections }, { track, kind }) {
+export function countAudience(
+  { manifest, composition, status, connections, isGuest, unservedKeys },
+  { track, kind },
+) {
   const absentHosts = new Set(composition?.absent_hosts);
-  const subscriptions = manifest.subscriptions.filter(
+  const requested = manifest.subscriptions.filter(
     (it) => it.track === track && it.host !== status.name && !absentHosts.has(it.host),
   );
+  const subscriptions = requested.filter(({ host }) => !unservedKeys?.has(`${host}/${track}`));
   if (kind === "video") {
     const receivers = subscriptions.filter(({ bus }) => bus !== "monitor").map(({ host }) => host);
     const viewers = manifest.hosts
       .filter(({ layout }) => layout.slots.some(({ source }) => source === track))
       .map(({ host }) => host)
-      .filter((host) => host === status.name || receivers.includes(host));
+      .filter((host) => (host === status.name && !isGuest) || receivers.includes(host));
     const hasOwnOutput = connections.some(
       ({ role, open, streams }) =>
         role === "output" && open && streams.some((it) => it.track === track),
@@ -32,7 +37,28 @@ export function countAudience({ manifest, composition, status, connections }, { 
     return { broadcastCount: 0, headphoneCount: listeners.length, outputCount: 0 };
   }
   const headphoneCount = listeners.filter(({ bus }) => bus === "monitor").length;
-  return { broadcastCount: 1 + listeners.length - headphoneCount, headphoneCount, outputCount: 0 };
+  return {
+    broadcastCount: Number(!isGuest) + listeners.length - headphoneCount,
+    headphoneCount,
+    outputCount: 0,
+  };
+}
+
+/**
+ * Counts the present hosts that subscribe to `track` for their broadcast, and do not get it.
+ *
+ * @param {Show} show
+ * @param {Track} track
+ */
+export function countUnserved({ manifest, composition, unservedKeys }, { track }) {
+  return manifest.subscriptions.filter(
+    (it) =>
+      it.track === track &&
+      !it.standby &&
+      it.bus !== "monitor" &&
+      unservedKeys?.has(`${it.host}/${track}`) &&
+      !composition?.absent_hosts.includes(it.host),
+  ).length;
 }
 
 /**

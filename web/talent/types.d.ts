@@ -27,6 +27,7 @@ export interface HostStatus {
   links: { peer: string; reachable: boolean }[];
   tracks_over_bitrate: string[];
   tracks_with_source: string[];
+  unserved_subscribers: Record<string, string[]>;
   recording: { state: string; directory: string | null; error: string | null };
 }
 
@@ -65,6 +66,11 @@ export type HostOutage = "unreachable" | "not_joined" | "unauthorized";
 /** What the page knows about the show. During an outage, it is the last known state. */
 export interface Show extends HostSnapshot {
   composition: Composition | undefined;
+  /** A guest's own layout is only what the guest sees. */
+  isGuest?: boolean;
+  /** The subscriptions that have had no route for a while, as `SUBSCRIBER/HOST/TRACK`. */
+  unservedKeys?: Set<string>;
+  outage?: HostOutage | null;
   /** By `HOST/TRACK`. */
   edits: Map<string, AppliedEdit[]>;
 }

@@ -1,5 +1,7 @@
 //! The host's state as its local API reports it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::api::RecordingStatus;
 use trackmesh_protocol::ids::Incarnation;
@@ -29,6 +31,9 @@ pub struct HostStatus {
     /// This host's tracks that an encoder or a client of `/v1/publish` is sending.
     #[serde(default)]
     pub tracks_with_source: Vec<String>,
+    /// By own track, the subscribers to which the plan has no route, as when it sheds them.
+    #[serde(default)]
+    pub unserved_subscribers: BTreeMap<String, Vec<String>>,
     #[serde(default)]
     pub recording: RecordingStatus,
     pub counters: HostCounters,

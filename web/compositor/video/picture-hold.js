@@ -25,6 +25,13 @@ export class PictureHold {
   #editsInForce = [];
   /** @type {Map<string, AppliedEdit>} In force at some time after the frame. By `serializeEdit`. */
   #laterEdits = new Map();
+  /**
+   * Those of `#laterEdits` that precede the frame. The frame lacks one only if it has just been
+   * cleared or has not reached the publisher, so it applies only while it is in force.
+   *
+   * @type {Set<string>}
+   */
+  #precedingKeys = new Set();
 
   /** @param {number} delayMs The playout delay. No frame of a new source is due before it. */
   constructor(delayMs = 0) {
@@ -88,6 +95,8 @@ export class PictureHold {
     for (const [key, edit] of this.#laterEdits) {
       if (edit.target_timestamp_us <= timestampUs) this.#laterEdits.delete(key);
     }
+    const preceding = this.#editsInForce.filter((edit) => edit.target_timestamp_us <= timestampUs);
+    this.#precedingKeys = new Set(preceding.map(serializeEdit));
     this.setEdits(this.#editsInForce);
   }
 
@@ -100,6 +109,7 @@ export class PictureHold {
     this.#editsInForce = editsInForce;
     // A cut may yet decode a still picture that is only buffered.
     if (this.hasExpired && this.#stillAgesMs.size === 0) this.#laterEdits.clear();
+    for (const key of this.#precedingKeys) this.#laterEdits.delete(key);
     for (const edit of editsInForce) this.#laterEdits.set(serializeEdit(edit), edit);
   }
 

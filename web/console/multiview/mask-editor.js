@@ -1,12 +1,17 @@
 // One source at a large size, on which the user drags a mask.
 
 import { createElement, positionElement } from "../../common/dom.js";
-import { listClearableEdits } from "../analysis.js";
+import { findClear, listActiveEdits, listClearableEdits } from "../analysis.js";
 import { createButton, createWriteButton } from "../buttons.js";
 import { createBox, renderChildren } from "../elements.js";
 import { getTallies } from "../tally.js";
 import { describeOperation } from "../views/edits.js";
-import { createPrivacyButtons } from "../views/source-cards.js";
+import {
+  countSeconds,
+  createCountdown,
+  createPrivacyButtons,
+  getPrivacyKey,
+} from "../views/source-cards.js";
 import { describeMissingPicture } from "./tiles.js";
 
 /** @import { Region } from "../../common/protocol.js" */
@@ -94,20 +99,33 @@ export function createMaskEditor(session, player, track, handleClose) {
     const tally = getTallies(session.state).get(track);
     if (!tally) return handleClose();
     placeholder.textContent = describeMissingPicture(session, track);
-    renderChildren(privacyButtons, [tally.removals, tally.isRemoved, tally.exposedAt], () =>
+    renderChildren(privacyButtons, getPrivacyKey(session, tally), () =>
       createPrivacyButtons(session, track, "video", tally),
     );
-    const regionEdits = listClearableEdits(edits, status.timestamp_us).filter(
-      (edit) => edit.track === track && "x" in edit.operation,
-    );
-    renderChildren(editList, regionEdits, () =>
-      regionEdits.map((edit) =>
-        createWriteButton(
-          session,
-          `Clear ${describeOperation(edit.operation)}`,
-          () => session.clearEdits([edit]),
-          { ariaLabel: `Clear edit ${edit.id}`, title: `By ${edit.author}` },
-        ),
+    const nowUs = status.timestamp_us;
+    const clearable = listClearableEdits(edits, nowUs);
+    const entries = listActiveEdits(edits, nowUs)
+      .filter((edit) => edit.track === track && "x" in edit.operation)
+      .map((edit) => {
+        const endUs = clearable.includes(edit)
+          ? null
+          : findClear(edits, edit.id)?.target_timestamp_us;
+        return { edit, endUs, seconds: countSeconds(endUs, nowUs) };
+      });
+    renderChildren(editList, entries, () =>
+      entries.map(({ edit, endUs }) =>
+        endUs
+          ? createBox(
+              "",
+              `Ending the ${edit.operation.type}: `,
+              createCountdown(endUs, nowUs, "In force"),
+            )
+          : createWriteButton(
+              session,
+              `Clear ${describeOperation(edit.operation)}`,
+              () => session.clearEdits([edit]),
+              { ariaLabel: `Clear edit ${edit.id}`, title: `By ${edit.author}` },
+            ),
       ),
     );
   }

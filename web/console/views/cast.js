@@ -4,7 +4,8 @@ import { createElement } from "../../common/dom.js";
 import { createForm, createWriteButton } from "../buttons.js";
 import { isSeatChange } from "../conflicts.js";
 import { createBox, createField, setOptions } from "../elements.js";
-import { buildSeatSwap } from "../seats.js";
+import { buildSeatSwap, listAmbiguousTracks } from "../seats.js";
+import { getTallies } from "../tally.js";
 
 /** @import { Manifest, View } from "../types.js" */
 
@@ -52,11 +53,22 @@ export function createCastView(session) {
         const hasConflict = await session.hasRecentConflict(manifest, SEAT_CONFLICT_AGE_US, (it) =>
           isSeatChange(it, [first, second]),
         );
+        const operations = buildSeatSwap(manifest, first, second);
+        const tallies = getTallies(session.state);
+        const sentences = [
+          ...(hasConflict || hasChanged(manifest)
+            ? [`Someone else has just changed what ${first} or ${second} shows.`]
+            : []),
+          ...listAmbiguousTracks(manifest, operations)
+            .filter(({ existing }) => !tallies.get(existing)?.sourceFault)
+            .map(
+              ({ added, existing }) =>
+                `This adds ${added}. If OBS or ffmpeg sends ${existing}, its URL must name that track, or it is refused when it reconnects.`,
+            ),
+        ];
         return {
-          operations: buildSeatSwap(manifest, first, second),
-          question:
-            (hasConflict || hasChanged(manifest)) &&
-            `Someone else has just changed what ${first} or ${second} shows. Swap their seats?`,
+          operations,
+          question: sentences.length > 0 && `${sentences.join(" ")} Swap their seats?`,
         };
       }),
     );

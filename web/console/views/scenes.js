@@ -133,8 +133,11 @@ export function createScenesPanel(session) {
               `The plan lacks the uplinks of hosts that are down: ${formatList(preview.absent_hosts, 10)}`,
             )
           : "",
-        createDegradationTable(preview.plan),
-        createBox("hint", describeAssumedUplinks(preview)),
+        createBox(
+          "details",
+          createDegradationTable(preview.plan),
+          createBox("hint", describeAssumedUplinks(preview)),
+        ),
         createBox(
           "toolbar",
           createWriteButton(session, "Take anyway", takeAnyway, { className: "warning" }),

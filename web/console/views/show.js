@@ -5,6 +5,7 @@ import { isRemoval, listShowHosts } from "../analysis.js";
 import { createWriteButton } from "../buttons.js";
 import { createBox, renderChildren } from "../elements.js";
 import { describePacketLoss, describeReleases, formatList } from "../format.js";
+import { createPoller } from "../poller.js";
 import { describeBreak } from "../talkback.js";
 import { getTallies, HOST_FAULTS } from "../tally.js";
 import { summarizeEdits } from "./edit-summary.js";
@@ -28,12 +29,28 @@ export function createShowView(session) {
   // Beside the sources, so that a new alarm moves no button.
   const alarms = createElement("aside", { className: "alarms", ariaLabel: "Alarms" });
 
+  /** @type {string[][]} */
+  let recordingAlarms = [];
+  // The next update shows the result. A failure of the directors has its own banner.
+  const pollRecordings = createPoller(
+    session,
+    createBox(""),
+    (/** @type {{recordings: import("../types.js").Recording[]}} */ { recordings }) => {
+      const failed = recordings.filter(({ state }) => state === "failed");
+      recordingAlarms = failed.map(({ host, error }) => [
+        host,
+        `The recording has failed: ${error}`,
+      ]);
+    },
+  );
+
   function update() {
+    pollRecordings("recordings");
     scenes.update();
     cards.update();
     const { status } = session.state;
     const editSummaries = summarizeEdits(session.state);
-    const entries = listAlarms(session.state);
+    const entries = [...recordingAlarms, ...listAlarms(session.state)];
     const withheldTracks = listWithheldTracks(status);
     renderChildren(alarms, [entries, [...editSummaries], withheldTracks], () => [
       ...createCardList("Alarms", entries),
@@ -59,7 +76,12 @@ export function createShowView(session) {
 function createCardList(heading, entries) {
   return [
     createElement("h2", {}, heading),
-    ...entries.map(([title, text]) => createBox("card", createElement("strong", {}, title), text)),
+    createBox(
+      "card-list",
+      ...entries.map(([title, text]) =>
+        createBox("card", createElement("strong", {}, title), text),
+      ),
+    ),
     entries.length === 0 ? createBox("hint", "None") : "",
   ];
 }

@@ -11,6 +11,9 @@ import { summarizeEdits } from "./edit-summary.js";
 /** @import { Session } from "../session.js" */
 /** @import { Tally } from "../tally.js" */
 
+/** Covers the default input delay, by which a `clear` starts later. */
+const MAX_COUNTDOWN_US = 5_000_000;
+
 /**
  * @param {Session} session
  * @param {(track: string, kind: string) => Element} [getPreview] Returns an element for the row of `track`.
@@ -56,7 +59,7 @@ export function createSourceCards(session, getPreview) {
           ...createLabel(track, tally),
           summary ? createElement("span", { className: "warning", title: summary }, "✎") : "",
         ]);
-        renderChildren(buttons, [tally.removals, tally.isRemoved, tally.exposedAt.length > 0], () =>
+        renderChildren(buttons, getPrivacyKey(session, tally), () =>
           createPrivacyButtons(session, track, kind, tally),
         );
       });
@@ -94,6 +97,48 @@ function createLabel(track, { onAirAt, unconfirmedAt, exposedAt, missingAt, sour
 }
 
 /**
+ * Shows the seconds until `endUs` if they are few, and otherwise its time of day.
+ *
+ * @param {number} endUs
+ * @param {number} nowUs
+ * @param {string} state
+ */
+export function createCountdown(endUs, nowUs, state) {
+  const title = `${state} until ${formatTime(endUs)}`;
+  const seconds = countSeconds(endUs, nowUs);
+  return Object.assign(
+    createBadge(
+      seconds === null ? title : `${seconds} s left`,
+      seconds === null ? "pending end-time" : "pending countdown",
+    ),
+    { title },
+  );
+}
+
+/**
+ * Returns null if the time is too long for a countdown.
+ *
+ * @param {number | null | undefined} endUs
+ * @param {number} nowUs
+ */
+export function countSeconds(endUs, nowUs) {
+  return endUs && endUs - nowUs <= MAX_COUNTDOWN_US
+    ? Math.max(0, Math.ceil((endUs - nowUs) / 1e6))
+    : null;
+}
+
+/**
+ * Returns all that `createPrivacyButtons` displays.
+ *
+ * @param {Session} session
+ * @param {Tally} tally
+ */
+export function getPrivacyKey({ state }, { removals, isRemoved, exposedAt }) {
+  const seconds = removals.map(({ endUs }) => countSeconds(endUs, state.status.timestamp_us));
+  return [removals, isRemoved, exposedAt.length > 0, seconds];
+}
+
+/**
  * Restore never appears where Blank or Mute was, so that no late or repeated click can undo those.
  *
  * @param {Session} session
@@ -123,7 +168,7 @@ export function createPrivacyButtons(session, track, kind, { removals, isRemoved
     return [restoreButton, createElement("span", { className: "privacy warning" }, doneText)];
   const endUs = Math.max(0, ...removals.map((removal) => removal.endUs ?? 0));
   return [
-    endUs > 0 ? createBadge(`${doneText} until ${formatTime(endUs)}`, "pending") : "",
+    endUs > 0 ? createCountdown(endUs, session.state.status.timestamp_us, doneText) : "",
     restoreButton,
     createWriteButton(session, text, () => session.submitEdit(track, { type }), {
       ariaLabel: `${text} ${track}`,

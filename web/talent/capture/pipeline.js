@@ -157,6 +157,8 @@ export class CapturePipeline {
       } else {
         if (capturedAtMs !== null && earliestMs >= this.#liveSinceMs)
           this.#encodePicture(frame, capturedAtMs);
+        // A recording takes its size from its first picture, which may be black.
+        else if (this.#encoder instanceof H264Encoder) this.#encoder.setPictureSize(frame);
         this.#stillPictureAtMs = earliestMs;
         this.#stillPicture?.close();
         this.#stillPicture = isDisplay ? frame.clone() : null;

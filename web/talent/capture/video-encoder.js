@@ -40,14 +40,7 @@ export class H264Encoder {
   encodePicture(picture, capturedAtMs, bitrateBps) {
     if (capturedAtMs <= this.#lastCapturedAtMs) return;
     this.#lastCapturedAtMs = capturedAtMs;
-    if (picture) {
-      // 4:2:0 needs even dimensions.
-      const [width, height] = [picture.displayWidth, picture.displayHeight].map((length) =>
-        Math.max(16, length - (length % 2)),
-      );
-      if (width !== this.#size.width || height !== this.#size.height) this.reset();
-      this.#size = { width, height };
-    }
+    if (picture) this.setPictureSize(picture);
     // A predicted black picture would keep a trace of the previous one.
     if (this.#isBlack !== (picture === null)) this.requestKeyframe();
     this.#isBlack = picture === null;
@@ -59,6 +52,16 @@ export class H264Encoder {
     if (keyFrame) this.#keyframeAtMs = capturedAtMs;
     encoder.encode(frame, { keyFrame });
     frame.close();
+  }
+
+  /** @param {VideoFrame} picture Black has its size from now on. */
+  setPictureSize(picture) {
+    // 4:2:0 needs even dimensions.
+    const [width, height] = [picture.displayWidth, picture.displayHeight].map((length) =>
+      Math.max(16, length - (length % 2)),
+    );
+    if (width !== this.#size.width || height !== this.#size.height) this.reset();
+    this.#size = { width, height };
   }
 
   requestKeyframe() {

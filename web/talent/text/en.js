@@ -17,9 +17,15 @@ export const ENGLISH = {
   notJoined: "trackmesh is joining the show. If this takes long, check your internet connection.",
   unreachable:
     "No connection to trackmesh, so nothing is being sent. This page reconnects by itself. If you closed trackmesh, open your invitation again.",
+  guestUnreachable:
+    "No connection to the show, so nothing is being sent. This page reconnects by itself. If it lasts, check your internet connection, then ask the crew whether your link is still valid.",
+  guestTokenTitle: "This link is not valid",
+  guestTokenHelp: "Open the complete link that the crew sent you, or ask them for a new one.",
 
   onAir: "ON AIR",
   standby: "STANDBY",
+  noConnection: "NO CONNECTION",
+  nothingSent: "NOT SENDING",
   offAir: "OFF AIR",
   goOnAir: "Go on air",
   goOffAir: "Go off air",
@@ -85,6 +91,9 @@ export const ENGLISH = {
   tooDetailed: "This picture has too much moving detail for its bitrate, so it is less smooth.",
   /** @type {(kbps: number) => string} */
   overBitrate: (kbps) => `The bitrate is too high. Set it to ${kbps} kbps.`,
+  /** @type {(count: number) => string} */
+  unserved: (count) =>
+    `This does not reach ${count} ${count === 1 ? "broadcast" : "broadcasts"}, probably because a connection is too slow. Tell the crew.`,
   otherEncoder:
     "Another program, such as OBS, or another browser sends this. Hide or mute it there.",
   crewBlank: "The crew has hidden this picture. Only they can bring it back.",

@@ -17,9 +17,15 @@ export const JAPANESE = {
   notJoined: "番組に参加しています。時間がかかる場合は、インターネット接続を確認してください。",
   unreachable:
     "trackmesh に接続できないため、何も送信されていません。自動で再接続します。trackmesh を終了した場合は、招待をもう一度開いてください。",
+  guestUnreachable:
+    "番組に接続できないため、何も送信されていません。自動で再接続します。続く場合はインターネット接続を確認し、リンクが有効かスタッフに確認してください。",
+  guestTokenTitle: "このリンクは無効です",
+  guestTokenHelp: "スタッフから届いたリンクを省略せずに開くか、新しいリンクを依頼してください。",
 
   onAir: "オンエア中",
   standby: "スタンバイ",
+  noConnection: "接続なし",
+  nothingSent: "未送信",
   offAir: "オフエア",
   goOnAir: "送信を開始",
   goOffAir: "送信を停止",
@@ -79,6 +85,8 @@ export const JAPANESE = {
   congested: "回線かパソコンが遅いため、画質を下げています。",
   tooDetailed: "細かい動きがビットレートに収まらないため、フレームレートを下げています。",
   overBitrate: (kbps) => `ビットレートが高すぎます。${kbps} kbps に設定してください。`,
+  unserved: (count) =>
+    `${count}件の配信に届いていません。回線が遅い可能性があります。スタッフに連絡してください。`,
   otherEncoder:
     "OBS などの別のアプリか、別のブラウザが送信しています。非表示やミュートはそちらで行ってください。",
   crewBlank: "スタッフがこの映像を非表示にしました。戻せるのはスタッフだけです。",

@@ -308,3 +308,15 @@ test("the audio worker discards what has waited through its stall", async () => 
   });
   assert.deepEqual(events, ["open", "chunk", "chunk", "remove", "close", "open", "chunk"]);
 });
+
+test("a picture from after a clear loses the edit that the host still listed at its arrival", () => {
+  const blank = { id: 1, target_timestamp_us: 1e6, operation: { type: "blank" } };
+  const hold = new PictureHold();
+  hold.setEdits([blank]);
+  hold.recordArrival();
+  hold.replaceFrame(2e6, 2e6);
+  hold.advanceTime(300);
+  assert.deepEqual(hold.listMissingEdits([], 2.3e6), [blank]);
+  hold.setEdits([]);
+  assert.deepEqual(hold.listMissingEdits([], 2.3e6), []);
+});

@@ -52,6 +52,7 @@ test("a drawn mask covers the source's pixels, of a portrait picture and under a
 
   // The next monitor replaces one that has crashed.
   await monitor.stop("SIGKILL");
+  await tab.page.getByText("trackmesh monitor, which serves it, does not answer").waitFor();
   const listMonitors = async () =>
     (await show.cluster.callSessionApi("status")).hosts.filter(({ role }) => role === "monitor");
   await waitUntil("the monitor is down", async () => (await listMonitors())[0].state === "down");

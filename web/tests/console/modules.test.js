@@ -3,7 +3,7 @@ import { test } from "node:test";
 
 import { isSeatChange, listDiscardedChanges } from "../../console/conflicts.js";
 import { replaceSlotSource } from "../../console/layout-merge.js";
-import { buildSeatSwap } from "../../console/seats.js";
+import { buildSeatSwap, listAmbiguousTracks } from "../../console/seats.js";
 import { buildTalkOperations, findCrewMicrophone } from "../../console/talkback.js";
 
 const EMPTY_LAYOUT = { slots: [] };
@@ -91,4 +91,14 @@ test("talkback gives back the standby subscription that it replaced", () => {
   assert.deepEqual(stopAfter({ op: "take_scene", name: "next" }), standby);
   assert.equal(stopAfter(standby, { op: "unsubscribe", ...entry }).op, "unsubscribe");
   assert.equal(stopAfter().op, "unsubscribe");
+});
+
+test("a swap names the track that makes a guest's plain ingest URL ambiguous", () => {
+  const subscriptions = [{ host: "c", track: "a/music" }];
+  const manifest = buildManifest(["a", "guest", "c"], ["a/music", "guest/voice"], {
+    subscriptions,
+  });
+  assert.deepEqual(listAmbiguousTracks(manifest, buildSeatSwap(manifest, "a", "guest")), [
+    { added: "guest/music", existing: "guest/voice" },
+  ]);
 });

@@ -258,6 +258,33 @@ test("another release, an unconfirmed restore and withheld input have alarms", a
   assert.deepEqual(changes.at(-1).operations, [{ op: "confirm_input", track }]);
 });
 
+test("a failed recording has an alarm, and many alarms do not hide the edits", async () => {
+  const recordings = Array.from({ length: 80 }, (_, index) => ({
+    host: `host-${index}`,
+    state: "failed",
+    error: "the disk is full",
+  }));
+  await page.route("**/recordings", (route) => route.fulfill({ json: { recordings } }));
+  await tab.openView("Show");
+  await page.getByText("The recording has failed: the disk is full").first().waitFor();
+  const { y } = await page.getByRole("heading", { name: "Edits" }).boundingBox();
+  assert(y < page.viewportSize().height, `y=${y}`);
+});
+
+test("the last seconds of a blank are counted, and move no button", async () => {
+  const { id } = await submitEdit({ type: "blank" });
+  await tab.openView("Show");
+  const row = page.locator(".row.video").filter({ hasText: track.split("/")[1] });
+  const { height } = await row.boundingBox();
+  const clear = await submitEdit({ type: "clear", edit_id: id }, 3_600_000_000);
+  await page.route("**/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...status, timestamp_us: clear.target_timestamp_us - 3e6 } });
+  });
+  await row.getByText("3 s left").waitFor();
+  assert.equal((await row.boundingBox()).height, height);
+});
+
 test("a host that quits raises an alarm although no broadcast uses it", async () => {
   await tab.openView("Show");
   process.kill(cluster.getHost("host-02").pid, "SIGTERM");

@@ -33,6 +33,16 @@ test("a mute holds on every device, and a device that was offline takes nothing 
   const record = await fetchRecord();
   await computer.page.unroute("**/v1/page/*");
   await computer.waitForText(/took over/, "voice");
+  // No notice covers the button that takes the track back, also on a narrow screen.
+  await computer.page.setViewportSize({ width: 320, height: 640 });
+  await phone.clickButton("Use a camera", "camera");
+  await computer.waitForText(/took over[^]*Another program/, "camera");
+  const [button, notices] = await Promise.all(
+    ["button:text('Use a camera')", ".notices"].map((it) =>
+      computer.getCard("camera").locator(it).boundingBox(),
+    ),
+  );
+  assert(button.y + button.height <= notices.y);
   assert.deepEqual(await fetchRecord(), record);
   assert(record.is_hidden);
   await phone.clickButton("Unmute", "voice");

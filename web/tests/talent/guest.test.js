@@ -58,4 +58,8 @@ test("a guest with a phone and a link is on air, and sees and hears the show", a
   proxy.uplinkBps = Infinity;
   await session.waitForFrames(["camera"], 10);
   await talent.waitForSound();
+
+  proxy.close();
+  await talent.waitForText(/NO CONNECTION[^]*ask the crew whether your link is still valid/);
+  assert(await page.locator("iframe").isHidden());
 });

@@ -7,7 +7,7 @@ import { TrackPublisher } from "../../talent/capture/publisher.js";
 import { RateControl } from "../../talent/capture/rate-control.js";
 import { SessionClock } from "../../talent/capture/session-clock.js";
 import { canResume } from "../../talent/host-api.js";
-import { countAudience } from "../../talent/tally.js";
+import { countAudience, countUnserved } from "../../talent/tally.js";
 import { Random } from "../partitions/random.js";
 
 test("a frame that waited keeps its capture time, also the first one", () => {
@@ -164,4 +164,17 @@ test("the tally counts each output that can air a picture which is in no slot", 
     [0, 0],
   );
   assert.deepEqual(count([], [{ role: "output", open: true, streams: [track] }]), [0, 1]);
+});
+
+test("neither a shed subscription nor a guest's own layout is a broadcast", () => {
+  const track = { track: "a/camera", kind: "video" };
+  const hosts = ["a", "b"].map((host) => ({ host, layout: { slots: [{ source: track.track }] } }));
+  const manifest = { hosts, subscriptions: [{ ...track, host: "b" }] };
+  const count = (fields) => {
+    const show = { manifest, connections: [], status: { name: "a" }, ...fields };
+    return [countAudience(show, track).broadcastCount, countUnserved(show, track)];
+  };
+  assert.deepEqual(count({}), [2, 0]);
+  assert.deepEqual(count({ isGuest: true }), [1, 0]);
+  assert.deepEqual(count({ unservedKeys: new Set(["b/a/camera"]) }), [1, 1]);
 });

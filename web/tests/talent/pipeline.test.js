@@ -20,10 +20,12 @@ class FakeFrame {
 }
 
 class FakeEncoder {
+  static widths = new Set();
   constructor({ output }) {
     this.encode = ({ timestamp }) => output({ timestamp, byteLength: 0, copyTo() {} });
   }
-  configure() {
+  configure({ width }) {
+    FakeEncoder.widths.add(width);
     this.state = "configured";
   }
   close() {}
@@ -41,7 +43,9 @@ test("a repeated picture has the current time, and states the age of its capture
   Object.assign(globalThis, {
     location: { origin: "http://host" },
     AudioData: class {},
-    OffscreenCanvas: class {},
+    OffscreenCanvas: class {
+      getContext = () => ({ fillRect() {} });
+    },
     VideoFrame: FakeFrame,
     VideoEncoder: FakeEncoder,
     WebSocket: class {
@@ -62,8 +66,9 @@ test("a repeated picture has the current time, and states the age of its capture
   const { readable, writable } = new TransformStream();
   const writer = writable.getWriter();
   pipeline.setSource({ frames: readable, deviceDelayMs: 0, isDisplay: true });
-  pipeline.setMode("live");
+  pipeline.setMode("hidden");
   while (nowMs < 1000) {
+    if (nowMs === 700) pipeline.setMode("live");
     nowMs += 100;
     await writer.write(new FakeFrame(null, { timestamp: nowMs * 1000 }));
     await flushTasks();
@@ -71,6 +76,8 @@ test("a repeated picture has the current time, and states the age of its capture
     pipeline.handleTick();
     await flushTasks();
   }
+  // Black has the size of the hidden pictures.
+  assert.deepEqual([...FakeEncoder.widths], [16]);
   nowMs += 2000;
   pipeline.handleTick();
   assert.deepEqual(

@@ -469,7 +469,16 @@ impl Member {
             .tracks_over_bitrate
             .iter()
             .filter_map(|track| self.manifest.tracks.get(track));
+        let own_tracks = self.manifest.tracks.iter().filter(|(_, it)| it.publisher == self.host);
+        let unserved_subscribers = own_tracks.filter_map(|(id, track)| {
+            let is_unserved = |host: &&HostId| !self.publisher.has_planned_route(*id, **host);
+            let names = Vec::from_iter(
+                track.subscriptions.keys().filter(is_unserved).filter_map(get_host_name),
+            );
+            (!names.is_empty()).then(|| (track.name.clone(), names))
+        });
         HostStatus {
+            unserved_subscribers: unserved_subscribers.collect(),
             name: get_host_name(&self.host),
             incarnation: Some(self.publisher.incarnation),
             manifest_version: self.manifest.version,

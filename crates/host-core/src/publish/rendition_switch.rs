@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_protocol::ids::{HostId, RouteId};
+use trackmesh_protocol::ids::{HostId, RouteId, TrackId};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -297,6 +297,14 @@ impl PublishedTrack {
 
 fn is_swapping(moves: &BTreeSet<Move>, index: usize) -> bool {
     moves.iter().any(|it| it.from == index && moves.contains(&Move { from: it.to, to: index }))
+}
+
+impl super::Publisher {
+    /// Returns whether the latest plan sends any rendition of `track` to the subscriber `host`.
+    pub fn has_planned_route(&self, track: TrackId, host: HostId) -> bool {
+        let mut streams = self.tracks.get(&track).into_iter().flat_map(|track| &track.streams);
+        streams.any(|stream| has_subscriber(&stream.routes.planned, host))
+    }
 }
 
 fn iter_subscribers(route: &Option<Arc<Route>>) -> impl Iterator<Item = HostId> {
