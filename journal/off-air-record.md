@@ -11,7 +11,7 @@ The old code failed 55 of 100 seeds, without counting recordings: 30 aired talkb
 
 ## The rule
 
-`OffAirRecord` holds, for each track, the commit time at which each way of hiding it last ended, or that it lasts. A frame airs only if its earliest capture follows that time.
+`OffAirRecord` holds, for each track, the time at which each way of hiding it last ended, or that it lasts. A frame airs only if its earliest capture follows that time.
 
 | Hidden by | From |
 |---|---|
@@ -27,14 +27,15 @@ After a restore, each host reports its entries by name.
 
 ## Options
 
-These were decided by reading, except for the last but one.
+These were decided by reading, unless a row says otherwise.
 
 | Option | Why not |
 |---|---|
 | Only ends, which rise and merge by maximum (the first proposal) | A renewal then needs a second structure for the buses, and a report one for periods that last. With `ONGOING` as an end, one structure serves all |
 | Keys by name throughout | Each frame would hash a name, and a rename still needs a rule. Names matter only when a track is added |
 | Updates carry the record's changes | A break of 250 hosts would send 250 entries to each, which every host can derive |
-| The time at which a host applies the change | A paused host's clock stands still, and a restarted one never applied it |
+| Only the time at which a host applies the change | A paused host's clock stands still, and a restarted one never applied it |
+| Only the time of the command | Built first. That is the time of the proposal, which [can precede the commit by seconds](bugs/late-commit-airs-end-of-break.md). A host takes the later of both |
 | Hosts add their clock's lead to the stored ends | A receiver that leads by an hour would silence others for an hour. The publisher subtracts its lead from each capture time |
 | A host keeps its copy across a rejoin | After a restore with a slow clock, its ends would lie in the future. The directors bound a report by their own time |
 | Seed the record from the old `hidden_until` | Replicas would need the old code to agree on it. It mattered for 10 s, less than an upgrade of directors and hosts takes |
@@ -54,6 +55,7 @@ These were decided by reading, except for the last but one.
 ## What remains
 
 - A change that publisher and reader have both missed, and so a cut-off host's own output.
+- A change that was saved late, if publisher and reader both restart within the input delay.
 - A host that returns under another name, an encoder that moves to a track which existed before, and a rename that takes over 70 s.
 - More than 1,024 removed names in a session, or 128 in one host's report.
 

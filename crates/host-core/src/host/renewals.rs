@@ -66,10 +66,13 @@ impl Member {
     }
 
     /// A renewal's routes can have subscribers whose bus this host's manifest lacks.
-    pub fn apply_renewed_hiding(&mut self) {
+    pub fn apply_renewed_hiding(&mut self, now: MonotonicTime) {
         let (version, tracks) = &self.renewals.off_air;
         if *version >= self.manifest.version {
+            let learned_at = self.estimate_director_time(now, Default::default());
+            let earlier = self.relay.delivery.off_air.clone();
             self.relay.delivery.off_air.tracks.extend(tracks.clone());
+            self.relay.delivery.off_air.merge_copy(&earlier, learned_at);
         }
     }
 
@@ -99,7 +102,7 @@ impl Member {
         }
         if renewal.off_air.0 > self.renewals.off_air.0 {
             self.renewals.off_air = renewal.off_air;
-            self.apply_renewed_hiding();
+            self.apply_renewed_hiding(now);
         }
         if !renewal.is_renewed {
             if Some(envelope.sequence) > self.renewals.routes_revision {

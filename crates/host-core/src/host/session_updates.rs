@@ -90,6 +90,16 @@ impl Member {
         Ok(())
     }
 
+    /// The directors' clock has reached `lower_bound`. This host's stands still after a pause.
+    pub fn estimate_director_time(
+        &self,
+        now: MonotonicTime,
+        lower_bound: SessionTimestamp,
+    ) -> SessionTimestamp {
+        let lead_us = self.clock.get_lead_us(now).max(0).cast_unsigned();
+        SessionTimestamp(self.clock.get_timestamp(now).0.saturating_sub(lead_us)).max(lower_bound)
+    }
+
     fn answer_queries(&mut self, outputs: &mut Outputs, now: MonotonicTime, queries: &[EditQuery]) {
         let observations = (queries.iter())
             .map(|query| query.create_observation(self.relay.delivery.infer_verdict(&query.edit)));
@@ -179,11 +189,13 @@ impl Member {
                 .events
                 .push_trace(|| TraceEvent::Joined { host: self.host, name: name.clone() });
         }
-        self.relay.delivery.off_air.clone_from(&snapshot.off_air);
+        let learned_at = self.estimate_director_time(now, snapshot.timestamp);
+        let earlier = std::mem::replace(&mut self.relay.delivery.off_air, snapshot.off_air.clone());
+        self.relay.delivery.off_air.merge_copy(&earlier, learned_at);
         if snapshot.manifest != self.manifest {
             self.apply_manifest(outputs, now, snapshot.manifest.clone());
         }
-        self.apply_renewed_hiding();
+        self.apply_renewed_hiding(now);
         self.retain_peers(outputs, now, |host| snapshot.peers.contains_key(&host));
         self.hidden_peers = snapshot.hidden_peers.keys().copied().collect();
         self.relay.delivery.keyring.record_departures(|_| true);
@@ -230,6 +242,8 @@ impl Member {
                     .filter(|manifest| manifest.version == version)
                     .ok_or(InconsistentMessage)?;
                 let concerned_hosts = find_concerned_hosts(&self.manifest, &manifest);
+                // A change may be saved long after its `timestamp`, if the leader lacked a majority.
+                let timestamp = self.estimate_director_time(now, timestamp);
                 let find_edit_end =
                     |id| self.publisher.find_ledger(id)?.find_end_of_hiding(timestamp);
                 self.relay.delivery.off_air.record_change(
@@ -238,7 +252,7 @@ impl Member {
                     find_edit_end,
                 );
                 self.apply_manifest(outputs, now, Arc::new(manifest));
-                self.apply_renewed_hiding();
+                self.apply_renewed_hiding(now);
                 self.announce_revision(outputs, now, revision, |peer| {
                     concerned_hosts.contains(&peer)
                 });

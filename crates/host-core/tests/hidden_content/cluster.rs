@@ -121,7 +121,7 @@ impl Cluster {
         self.hosts.iter_mut().for_each(Host::close_connection);
     }
 
-    fn start_director(&mut self) {
+    pub fn start_director(&mut self) {
         self.start_count += 1;
         let signer = CheckpointSigner::new(&Secret("key".into()));
         self.apply_action(Action::StartGroup { start_id: self.start_count, signer }).unwrap();

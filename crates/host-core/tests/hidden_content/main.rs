@@ -7,8 +7,9 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use trackmesh_director_core::{Action, DirectorState, EditTarget};
+use trackmesh_director_core::{Action, Command, DirectorState, EditTarget};
 use trackmesh_host_core::CaptureTime;
+use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::edit::EditOperation;
 
 use self::cluster::{Fault, HOST_COUNT};
@@ -224,4 +225,26 @@ fn a_break_that_ends_while_its_host_joins_again_waits_for_the_delay_of_the_input
     assert_eq!(show.count_aired_frames(VOICE), [0; _]);
     show.run_for(500);
     assert_eq!(show.count_aired_frames(VOICE), [10; _]);
+}
+
+#[test]
+fn a_break_ends_when_its_change_is_saved_and_not_when_it_was_proposed() {
+    for is_snapshot in [false, true] {
+        let mut show = Show::new(BOUNDED, STATED);
+        show.change_manifest([json!({"op": "start_break"})]);
+        show.run_for(1_000);
+        show.cluster.stop_director();
+        let operations = serde_json::from_value(json!([{"op": "end_break"}])).unwrap();
+        let request = show.cluster.create_request();
+        let action = Action::ChangeManifest { request, operations, expected_version: None };
+        let command = Command::new(show.cluster.get_timestamp(), action);
+        show.run_for(6_000);
+        show.cluster.state.apply_command(&command).0.unwrap();
+        if is_snapshot {
+            show.cluster.state = decode(&encode_stored(&show.cluster.state)).unwrap();
+        }
+        show.cluster.start_director();
+        show.run_for(4_000);
+        assert_eq!(show.count_aired_frames(VOICE), [10; _], "is_snapshot={is_snapshot}");
+    }
 }

@@ -25,7 +25,8 @@ pub enum Audience {
     Subscriber(HostId),
 }
 
-/// The directors keep it, and hosts repeat [`Self::record_change`] on the copy in their snapshot.
+/// The directors keep it, and hosts repeat [`Self::record_change`] on the copy in their snapshot. The
+/// directors use the time at which a change was proposed, and a host that at which it learns of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OffAirRecord {
     /// A track without an entry was never hidden.
@@ -34,7 +35,7 @@ pub struct OffAirRecord {
     former_tracks: Vec<FormerTrack>,
 }
 
-/// The commit times of the changes that last ended each way of hiding a track.
+/// When each way of hiding a track last ended.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HidingEnds {
     /// An edit that the track's list lacks, because a removal or a restore has dropped it.
@@ -224,6 +225,13 @@ impl OffAirRecord {
             let mut ends = self.tracks.remove(id).unwrap_or_default();
             ends.update_periods(manifest, track, now);
             self.tracks.extend((ends != HidingEnds::default()).then_some((*id, ends)));
+        }
+    }
+
+    /// Keeps the later ends of `earlier`, a host's previous copy, whose periods last until `now`.
+    pub fn merge_copy(&mut self, earlier: &Self, now: SessionTimestamp) {
+        for (id, ends) in &mut self.tracks {
+            earlier.tracks.get(id).inspect(|earlier| ends.merge_ends(earlier, now));
         }
     }
 
