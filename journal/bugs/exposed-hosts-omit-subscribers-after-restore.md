@@ -7,3 +7,5 @@
 **Fix.** Until the confirmation every performer is exposed and unconfirmed, from rules version 7 on. A host that the lost changes added has no name in the restored state; the confirmation covers it.
 
 **Test.** `an_edit_before_the_confirmation_exposes_the_hosts_that_joined_after_the_backup`. An older test expected only the publisher, which was this bug, and now expects both hosts.
+
+**A wrong first fix** also called the hosts of earlier edits unconfirmed, although the lost processes have those edits. The tests of stored data caught it.

@@ -6,6 +6,6 @@
 
 **Fix.** The invitation of a monitor stores its issuer, and the revocation removes that host in the same command, which also changes the tracks' keys. Invitations of performers stay valid: they belong to the talent, and revoking a producer must not end the show.
 
-**Test.** `the_revocation_of_a_token_removes_only_the_monitors_that_it_has_invited`.
+**Test.** `the_revocation_of_a_token_removes_only_the_monitors_that_it_has_invited`, and `a_monitor_ends_with_its_token` on real processes.
 
 **A wrong first fix** passed its unit test and failed on real processes: a request with an idempotency key lost its token on the way to the invitation. The test now uses a key.

@@ -7,12 +7,14 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::Args;
+use futures_util::future::{FusedFuture, FutureExt};
 use hex::FromHex;
 use tokio::net::TcpListener;
 use trackmesh_host::api::{AccessPolicy, serve_monitor_api};
 use trackmesh_host::network::find_default_listen_address;
 use trackmesh_host::{Host, HostOptions};
-use trackmesh_protocol::api::{ChangeRequest, HostState, InvitationRequest};
+use trackmesh_protocol::api::{ChangeRequest, HostState, InvitationRequest, ManifestView};
+use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::operation::Operation;
@@ -22,10 +24,13 @@ use trackmesh_support::{
 use url::form_urlencoded;
 
 use super::connection::Connection;
+use super::manifest::submit_derived_change;
 use crate::host::page::{build_page_url, open_page};
 
 /// A monitor sends no media, only feedback and heartbeats.
 const UPLINK_LIMIT_BPS: u64 = 10_000_000;
+/// All that the directors retain.
+const HISTORY_LIMIT: usize = 4096;
 
 #[derive(Args)]
 pub struct MonitorArguments {
@@ -66,34 +71,51 @@ pub async fn run_monitor(
     Ok(ExitCode::SUCCESS)
 }
 
-/// Also removes the monitors whose process has ended without doing so.
+/// Also removes the monitors whose process may have ended without doing so.
 async fn add_monitor(connection: &Connection, session: &str, name: &str) -> anyhow::Result<()> {
-    let client = &connection.client;
-    let stale = client.get_status(session).await?.hosts.into_iter().filter(|view| {
-        view.role == HostRole::Monitor && matches!(view.state, HostState::Down | HostState::Left)
-    });
-    let addition =
-        Operation::AddHost { host: name.into(), role: HostRole::Monitor, private: false };
-    let operations = stale.map(|view| Operation::RemoveHost { host: view.host }).chain([addition]);
-    client.submit_change(session, &Vec::from_iter(operations).into()).await?;
+    let status = connection.client.get_status(session).await?;
+    let derive_change = |manifest: &ManifestView| {
+        let stale = status.hosts.iter().filter(|view| {
+            view.role == HostRole::Monitor
+                && matches!(view.state, HostState::Down | HostState::Left)
+                && manifest.hosts.iter().any(|it| (&it.host, it.role) == (&view.host, view.role))
+        });
+        let removals = stale.map(|view| Operation::RemoveHost { host: view.host.clone() });
+        Ok(Vec::from_iter(removals.chain([build_addition(name)])).into())
+    };
+    submit_derived_change(connection, session, &name, Default::default(), derive_change).await?;
     Ok(())
 }
 
-async fn serve_monitor(
+fn build_addition(name: &str) -> Operation {
+    Operation::AddHost { host: name.into(), role: HostRole::Monitor, private: false }
+}
+
+/// Returns whether the start of another monitor has removed `name`, which was only cut off.
+async fn is_removed_by_monitor(connection: &Connection, session: &str, name: &str) -> bool {
+    let Ok(history) = connection.client.get_history(session, None, HISTORY_LIMIT).await else {
+        return false;
+    };
+    let removal = Operation::RemoveHost { host: name.into() };
+    let change = history.changes.iter().rfind(|change| change.operations.contains(&removal));
+    change.is_some_and(|change| {
+        matches!(change.operations.last(), Some(Operation::AddHost { role: HostRole::Monitor, .. }))
+    })
+}
+
+async fn start_host(
     connection: &Connection,
     session: &str,
     name: &str,
-    arguments: MonitorArguments,
-    listener: TcpListener,
-    shutdown: impl Future<Output = ()>,
-) -> anyhow::Result<()> {
+    listen_address: Option<SocketAddr>,
+) -> anyhow::Result<Host> {
     let request = InvitationRequest { host: name.into(), expires_in_seconds: None };
     let invitation = connection.client.create_invitation(session, &request).await?.invitation;
     let options = HostOptions {
         invitation: invitation.0.parse()?,
         private_key: PrivateKey(FromHex::from_hex(generate_secret().0)?),
         instance: None,
-        listen_address: arguments.listen.unwrap_or_else(find_default_listen_address),
+        listen_address: listen_address.unwrap_or_else(find_default_listen_address),
         advertised_addresses: Vec::new(),
         uplink_limit_bps: Some(UPLINK_LIMIT_BPS),
         trace_file: None,
@@ -104,9 +126,20 @@ async fn serve_monitor(
         exit_file: None,
         clock_skew: None,
     };
-    let mut shutdown = std::pin::pin!(shutdown);
-    let host = tokio::select! {
-        host = Host::start(options) => host?,
+    Host::start(options).await
+}
+
+async fn serve_monitor(
+    connection: &Connection,
+    session: &str,
+    name: &str,
+    arguments: MonitorArguments,
+    listener: TcpListener,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let mut shutdown = std::pin::pin!(shutdown.fuse());
+    let mut host = tokio::select! {
+        host = start_host(connection, session, name, arguments.listen) => host?,
         () = &mut shutdown => return Ok(()),
     };
     let token = generate_secret();
@@ -125,16 +158,30 @@ async fn serve_monitor(
     {
         tracing::warn!("{error:#}");
     }
-    let policy = AccessPolicy {
-        token_hash: token.compute_hash(),
-        allowed_hosts: arguments.api_allow_host,
-        allowed_origins: Vec::new(),
-    };
-    let routes = proxy::create_router(connection.client.clone(), session, name);
-    tokio::select! {
-        result = serve_monitor_api(listener, host.handle().clone(), policy, routes) => {
-            result.context("the console's server failed")
+    let listener = listener.into_std()?;
+    loop {
+        let policy = AccessPolicy {
+            token_hash: token.compute_hash(),
+            allowed_hosts: arguments.api_allow_host.clone(),
+            allowed_origins: Vec::new(),
+        };
+        let routes = proxy::create_router(connection.client.clone(), session, name);
+        let listener = TcpListener::from_std(listener.try_clone()?)?;
+        let result = tokio::select! {
+            result = serve_monitor_api(listener, host.handle().clone(), policy, routes) => {
+                result.context("the console's server failed")
+            }
+            result = host.run_until(&mut shutdown) => result,
+        };
+        let is_rejected = result.as_ref().is_err_and(|error| error.is::<Rejection>());
+        if !is_rejected
+            || shutdown.is_terminated()
+            || !is_removed_by_monitor(connection, session, name).await
+        {
+            return result;
         }
-        result = host.run_until(shutdown) => result,
+        // It removes no other monitor, so that two that are down do not alternate.
+        connection.client.submit_change(session, &vec![build_addition(name)].into()).await?;
+        host = start_host(connection, session, name, arguments.listen).await?;
     }
 }

@@ -18,6 +18,7 @@ mod load;
 mod logging;
 mod media;
 mod memory;
+mod monitor;
 mod output_files;
 #[cfg(target_os = "linux")]
 mod pool;

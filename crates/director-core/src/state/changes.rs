@@ -1,7 +1,7 @@
 //! The rules for manifest changes that only the director applies.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use trackmesh_protocol::layout::Layout;
 use trackmesh_protocol::manifest::Manifest;
@@ -135,7 +135,13 @@ impl Session {
     }
 
     fn lock_names(&self) -> MutexGuard<'_, CachedNames> {
-        let mut names = self.name_cache.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut names = self.name_cache.lock().unwrap_or_else(|error| {
+            // A contained panic may have left the index half updated.
+            self.name_cache.clear_poison();
+            let mut names = error.into_inner();
+            *names = CachedNames::default();
+            names
+        });
         let manifest = Arc::downgrade(&self.manifest);
         if !names.manifest.ptr_eq(&manifest) {
             names.index.set_manifest(&self.manifest, &self.expanded_names);

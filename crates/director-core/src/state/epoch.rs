@@ -59,6 +59,9 @@ pub(super) struct RecoveryState {
     /// The greatest manifest version with which a host of an earlier epoch has joined.
     #[serde(default)]
     pub reported_version: u64,
+    /// When the current epoch began. The lost commands have none of the edits since.
+    #[serde(default)]
+    pub epoch_started_at: SessionTimestamp,
     /// What each host had off air in the latest backup, until the restored group starts.
     #[serde(default)]
     pub latest_backup: OrdMap<HostId, RetainedState>,
@@ -292,6 +295,9 @@ impl Session {
         self.skip_counters(now);
         self.revision = self.revision.max(now.0.saturating_sub(self.created_at.0)) + 1;
         self.epoch_revision = self.revision;
+        if !self.has_quirk(Quirk::UnlistedLostSubscribers) {
+            self.recovery.epoch_started_at = self.updated_at;
+        }
         let version = self.recovery.min_version.max(self.manifest.version + 1);
         Arc::make_mut(&mut self.manifest).version = version;
         self.recovery.epoch_version = (!self.has_quirk(Quirk::NarrowEpochs)).then_some(version);

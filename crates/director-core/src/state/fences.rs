@@ -322,7 +322,9 @@ impl Session {
 
     /// Returns those of the edit's exposed hosts that may deliver further frames without it.
     pub fn list_unconfirmed_hosts(&self, record: &EditRecord) -> Vec<String> {
-        if record.exposed_hosts.is_empty() || self.is_restore_unconfirmed {
+        if record.exposed_hosts.is_empty()
+            || self.is_restore_unconfirmed && record.submitted_at >= self.recovery.epoch_started_at
+        {
             return record.exposed_hosts.clone();
         }
         let first_excluded = Incarnation(record.edit.incarnation.0.saturating_add(1));

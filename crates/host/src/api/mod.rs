@@ -72,7 +72,10 @@ pub async fn serve_monitor_api(
 
 async fn serve_router(listener: TcpListener, router: Router) -> io::Result<()> {
     crate::socket::limit_unsent_bytes(&listener)?;
-    HttpServer::new(None)?.serve(listener, router, CancellationToken::new()).await;
+    // The connections end with this future, because they would keep serving its host.
+    let shutdown = CancellationToken::new();
+    let _shutdown_guard = shutdown.clone().drop_guard();
+    HttpServer::new(None)?.serve(listener, router, shutdown).await;
     Ok(())
 }
 

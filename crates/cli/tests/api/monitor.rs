@@ -1,0 +1,65 @@
+//! When `trackmesh monitor` continues, and when it ends.
+
+use std::process::Stdio;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::fixture::{Cluster, WAIT_TIMEOUT, send_request, wait_until};
+
+async fn wait_until_joined(cluster: &Cluster, name: &Value) {
+    wait_until(async || {
+        let status = cluster.get_json("status").await;
+        let mut hosts = status["hosts"].as_array().unwrap().iter();
+        hosts.any(|host| host["host"] == *name && host["state"] == "up")
+    })
+    .await;
+}
+
+/// Returns the process of the token `mika` and the name of its host, once that has joined.
+async fn start_monitor(cluster: &Cluster) -> (Child, Value) {
+    let token = cluster.run_text(&["session", "tokens", "create", "mika", "--role=crew"]);
+    let arguments = ["monitor", "--no-browser", "--json", "--listen=127.0.0.1:0"];
+    let mut process = Command::from(cluster.build_command(&arguments))
+        .env("TRACKMESH_TOKEN", token)
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap();
+    let name = serde_json::from_str::<Value>(&line.unwrap()).unwrap()["host"].take();
+    wait_until_joined(cluster, &name).await;
+    (process, name)
+}
+
+async fn assert_process_fails(mut process: Child) {
+    let status = tokio::time::timeout(WAIT_TIMEOUT, process.wait()).await.unwrap().unwrap();
+    assert_eq!(status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn a_monitor_returns_if_another_has_removed_it_but_not_if_the_crew_has() {
+    let cluster = Cluster::start().await;
+    let (process, name) = start_monitor(&cluster).await;
+    let removal = json!({"op": "remove_host", "host": name});
+    let addition = json!({"op": "add_host", "host": "monitor-2", "role": "monitor"});
+    assert_eq!(
+        cluster.post_body("changes", json!({"operations": [removal, addition]})).await.0,
+        200
+    );
+    wait_until_joined(&cluster, &name).await;
+    assert_eq!(cluster.post_body("changes", json!({"operations": [removal]})).await.0, 200);
+    assert_process_fails(process).await;
+}
+
+#[tokio::test]
+async fn a_monitor_ends_with_its_token() {
+    let cluster = Cluster::start().await;
+    let (process, _) = start_monitor(&cluster).await;
+    let token = &cluster.description.token.0;
+    let revocation = cluster.build_request(Method::DELETE, "/v1/tokens/mika", token);
+    assert_eq!(send_request(revocation).await.0, 204);
+    assert_process_fails(process).await;
+}
