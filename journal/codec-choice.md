@@ -53,7 +53,7 @@ A scratch program cut the last frame of six x264 streams (P, B and intra picture
 
 With ones, the distance of the arithmetic decoder from the top of its range reaches zero after some hundred bins, and stays there. The next `end_of_slice_flag` is then set, which leaves
 macroblocks undecoded. A complete slice ends before the suffix, and the outputs of both decoders are still byte-identical. The scan reads one pixel in 64.
-A source that really has Y, U and V of zero, which no RGB color gives, counts as damaged under this decoder.
+A source may really have Y, U and V of zero. A picture with new such pixels is therefore decoded again with weaker colors; see `bugs/builtin-decoder-refuses-zero-pixels.md`.
 
 ## CPU time and delay
 

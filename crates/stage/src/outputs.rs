@@ -1,10 +1,11 @@
 //! The second half of a job: blackens what is hidden, scales, and encodes the outputs in parallel.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use trackmesh_protocol::stage::{PictureSize, StageOutput, StagePicture};
 
-use crate::encoder::{Encoder, EncoderInput, EncoderSettings};
+use crate::encoder::{BucketState, Encoder, EncoderInput, EncoderSettings};
 use crate::mask_tracker::MaskTracker;
 use crate::picture::Picture;
 use crate::scaler::Scaler;
@@ -14,6 +15,8 @@ use crate::source::{ReleasedPicture, SourceResult};
 pub struct OutputSet {
     /// The outputs of the latest picture, each with its rendition, from the largest one.
     encoders: Vec<(u8, Encoder)>,
+    /// By rendition, from before its encoder was last taken out of `encoders`.
+    buckets: BTreeMap<u8, BucketState>,
     /// By index in `encoders`, unless the output has the size of the one before it.
     scaled_pictures: Vec<Picture>,
     /// The source, if it is rotated or has hidden regions.
@@ -30,18 +33,30 @@ impl OutputSet {
             for picture in pictures {
                 match picture {
                     Some(picture) => encoded.extend(self.encode_picture(picture)?),
-                    None => *self = Self::default(),
+                    None => self.discard_pictures(),
                 }
             }
             Ok(encoded)
         });
-        encoded.inspect_err(|_| *self = Self::default())
+        encoded.inspect_err(|_| self.discard_pictures())
+    }
+
+    fn take_encoders(&mut self) -> Vec<(u8, Encoder)> {
+        self.buckets.extend(self.encoders.iter().map(|it| (it.0, it.1.get_bucket_state())));
+        std::mem::take(&mut self.encoders)
+    }
+
+    /// Keeps only what each output has spent of its bitrate.
+    fn discard_pictures(&mut self) {
+        self.take_encoders();
+        *self = Self { buckets: std::mem::take(&mut self.buckets), ..Self::default() };
     }
 
     fn encode_picture(
         &mut self,
         ReleasedPicture { picture: source, job, interval_us }: ReleasedPicture,
     ) -> anyhow::Result<Vec<StagePicture>> {
+        let mut previous_encoders = self.take_encoders();
         let mut view = source.samples.get_view();
         let has_hidden_area = !job.masks.is_empty() || !job.crops.is_empty();
         let is_edited = has_hidden_area || job.quarter_turns != 0;
@@ -59,7 +74,6 @@ impl OutputSet {
         let sizes = job.outputs.iter().map(|it| (it, compute_encodable_size(it, source_size)));
         let mut outputs = Vec::from_iter(sizes);
         outputs.sort_by_key(|(_, size)| Reverse(size.width));
-        let mut previous_encoders = std::mem::take(&mut self.encoders);
         self.scaled_pictures.resize_with(outputs.len(), Picture::default);
         let mut inputs = Vec::new();
         for ((output, size), scaled) in outputs.into_iter().zip(&mut self.scaled_pictures) {
@@ -73,7 +87,8 @@ impl OutputSet {
             let previous = previous_encoders
                 .extract_if(.., |it| it.0 == output.rendition && it.1.settings == settings)
                 .next();
-            let encoder = previous.map_or_else(|| Encoder::new(settings), |it| Ok(it.1))?;
+            let bucket = self.buckets.get(&output.rendition).copied().unwrap_or_default();
+            let encoder = previous.map_or_else(|| Encoder::new(settings, bucket), |it| Ok(it.1))?;
             self.encoders.push((output.rendition, encoder));
             inputs.push(EncoderInput {
                 picture: view,

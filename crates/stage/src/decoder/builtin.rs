@@ -1,6 +1,8 @@
 //! Calls `rust_h264`, and detects the truncated frames that it accepts. See `journal/codec-choice.md`.
 
-use anyhow::{Context, anyhow, bail, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, anyhow, ensure};
 use rust_h264::decoder::Decoder;
 use trackmesh_protocol::panic_guard::catch_panic;
 use trackmesh_protocol::stage::PictureSize;
@@ -27,22 +29,19 @@ pub(super) fn decode_picture(
     let frame = decoder.flush().context("the frame has no picture")?;
     let decoded = PictureSize { width: frame.width, height: frame.height };
     ensure!(decoded == size, "the picture has size={decoded}, but its SPS {size}");
-    let picture = Picture { size, planes: [frame.y, frame.u, frame.v] };
-    if let Some([x, y]) = find_undecoded_pixel(picture.get_view()) {
-        bail!("the frame lacks the macroblock at x={x}, y={y}");
-    }
-    Ok(picture)
+    Ok(Picture { size, planes: [frame.y, frame.u, frame.v] })
 }
 
-/// Finds a pixel that is still zero in all planes. No RGB color has that value.
-fn find_undecoded_pixel(picture: PictureView) -> Option<[usize; 2]> {
+/// Lists the sampled pixels that are zero in all planes, as are those of each missing macroblock.
+pub(super) fn list_zero_pixels(picture: PictureView) -> BTreeSet<[usize; 2]> {
     let iter_offsets = |length: u32| {
         let last = length as usize - 1;
         (SAMPLE_INTERVAL / 2..last).step_by(SAMPLE_INTERVAL).chain([last])
     };
     let PictureSize { width, height } = picture.size;
-    iter_offsets(height).flat_map(|y| iter_offsets(width).map(move |x| [x, y])).find(|[x, y]| {
+    let pixels = iter_offsets(height).flat_map(|y| iter_offsets(width).map(move |x| [x, y]));
+    BTreeSet::from_iter(pixels.filter(|[x, y]| {
         let mut divisors = SUBSAMPLING.iter().map(|it| *it as usize).enumerate();
         divisors.all(|(index, divisor)| picture.get_row(index, y / divisor)[x / divisor] == 0)
-    })
+    }))
 }

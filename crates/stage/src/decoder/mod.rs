@@ -5,7 +5,9 @@ mod builtin;
 mod libavcodec;
 mod recovery;
 
-use anyhow::{Context, ensure};
+use std::collections::BTreeSet;
+
+use anyhow::{Context, bail, ensure};
 use h264_reader::nal::sps::{ChromaFormat, FrameMbsFlags, SeqParameterSet};
 use h264_reader::nal::{NalHeader, UnitType};
 use trackmesh_media::codec::h264::{
@@ -48,11 +50,13 @@ pub struct Decoder {
     /// That of the latest decoded picture.
     sps: Option<SeqParameterSet>,
     sets: ParameterSetCache,
-    /// The values of `frame_num` that show that no reference picture was lost.
-    next_frame_numbers: Option<[u32; 2]>,
+    /// The `frame_num` that shows that no reference picture was lost.
+    next_frame_number: Option<u32>,
     messages: DisplayMessages,
     /// Whether `sets` may have changed since `codec` got them.
     has_unsent_sets: bool,
+    /// Those of the latest picture of the built-in decoder. `None` where each is a missing macroblock.
+    zero_pixels: Option<BTreeSet<[usize; 2]>>,
 }
 
 impl Decoder {
@@ -61,9 +65,10 @@ impl Decoder {
             codec: backend.create_codec()?,
             sps: None,
             sets: ParameterSetCache::default(),
-            next_frame_numbers: None,
+            next_frame_number: None,
             messages: DisplayMessages::default(),
             has_unsent_sets: true,
+            zero_pixels: Some(BTreeSet::new()),
         })
     }
 
@@ -142,28 +147,62 @@ impl Decoder {
             self.sps.as_ref().context("the H.264 stream has a picture before its SPS or PPS")?;
         input.extend(slices);
         let samples = self.codec.decode_picture(&input.concat(), sps);
-        let samples = samples.context("the H.264 stream is damaged")?;
+        let format = DisplayFormat::from(sps);
+        let samples = samples
+            .and_then(|samples| self.check_macroblocks(access_unit, &samples).map(|()| samples))
+            .context("the H.264 stream is damaged")?;
         if !is_required {
             return Ok(DecoderOutput::Omitted);
         }
-        let (format, messages) = (DisplayFormat::from(sps), self.messages.clone());
+        let messages = self.messages.clone();
         Ok(DecoderOutput::Picture(SourcePicture { samples, format, messages }))
     }
 
-    /// Both codecs would predict from an older picture in place of a lost one.
+    /// The built-in decoder leaves a missing macroblock zero, which is also the green of an unfilled
+    /// capture buffer. Unlike the former, the latter changes with weaker colors and gray references.
+    fn check_macroblocks(
+        &mut self,
+        access_unit: &AccessUnit,
+        samples: &DecodedPicture,
+    ) -> anyhow::Result<()> {
+        if !matches!(self.codec, Codec::Builtin(_)) {
+            return Ok(());
+        }
+        let pixels = builtin::list_zero_pixels(samples.get_view());
+        let is_new = |pixel: &&_| self.zero_pixels.as_ref().is_none_or(|it| !it.contains(*pixel));
+        if let Some([x, y]) = pixels.iter().find(is_new)
+            && (self.zero_pixels.is_none() || self.decode_attenuated_copy(access_unit).is_none())
+        {
+            bail!("the frame lacks the macroblock at x={x}, y={y}");
+        }
+        self.zero_pixels = Some(pixels);
+        Ok(())
+    }
+
+    fn decode_attenuated_copy(&self, access_unit: &AccessUnit) -> Option<DecoderOutput> {
+        let copy = self.sets.attenuate_chroma(access_unit)?;
+        let decoder = match copy.is_keyframe() {
+            true => Self::new(DecoderBackend::Builtin),
+            false => Self::with_black_references(DecoderBackend::Builtin, &copy, None),
+        };
+        Self { zero_pixels: None, ..decoder.ok()? }.decode_picture(&copy, true).ok()
+    }
+
+    /// Both codecs would predict from an older picture in place of a lost one. An SPS that allows
+    /// gaps in `frame_num` does not show whether a gap is a loss, so each counts as one.
     fn check_frame_number(&mut self, access_unit: &AccessUnit) -> anyhow::Result<()> {
         self.sets.store_sets(access_unit);
         if !access_unit.has_picture() {
             return Ok(());
         }
         let order = self.sets.parse_picture_order(access_unit);
-        let next = order.and_then(|order| order.next_frame_numbers);
-        let expected = std::mem::replace(&mut self.next_frame_numbers, next);
+        let next = order.map(|order| order.successor_frame_number);
+        let expected = std::mem::replace(&mut self.next_frame_number, next);
         if let Some((order, expected)) = order.zip(expected).filter(|_| !access_unit.is_keyframe())
         {
             let frame_num = order.frame_number;
             ensure!(
-                expected.contains(&frame_num),
+                frame_num == expected,
                 "the H.264 stream lacks a reference picture before frame_num={frame_num}"
             );
         }

@@ -8,6 +8,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use self::openh264::Codec;
 pub use self::openh264::load_library;
+pub use self::rate_control::BucketState;
 use self::rate_control::{MAX_QUANTIZER, PicturePlan, RateControl};
 use crate::display::{DisplayFormat, DisplayMessages};
 use crate::picture::{Picture, PictureView};
@@ -57,15 +58,19 @@ impl Encoder {
         size.width.div_ceil(16) * size.height.div_ceil(16) <= MAX_MACROBLOCK_COUNT
     }
 
-    pub fn new(settings: EncoderSettings) -> anyhow::Result<Self> {
+    pub fn new(settings: EncoderSettings, bucket: BucketState) -> anyhow::Result<Self> {
         Ok(Self {
             settings,
             codec: Codec::new(settings)?,
-            rate_control: RateControl::new(settings.size),
+            rate_control: RateControl::new(settings.size, bucket),
             needs_keyframe: true,
             unsent_messages: DisplayMessages::default(),
             reference_luma: Vec::new(),
         })
+    }
+
+    pub fn get_bucket_state(&self) -> BucketState {
+        self.rate_control.get_bucket_state()
     }
 
     /// Returns an access unit and whether it is an IDR picture, or `None` if the picture is left out.

@@ -78,6 +78,24 @@ struct PredictedSizes {
     difference: f64,
 }
 
+/// What an output has spent, which also limits its later encoders.
+#[derive(Clone, Copy)]
+pub struct BucketState {
+    available_bytes: f64,
+    timestamp: SessionTimestamp,
+    sent_at: SessionTimestamp,
+    picture_credit: f64,
+}
+
+impl Default for BucketState {
+    /// The bucket is full at the first `set_bitrate`.
+    fn default() -> Self {
+        let timestamp = SessionTimestamp(0);
+        let (available_bytes, picture_credit) = (f64::INFINITY, MAX_PICTURE_BURST);
+        Self { available_bytes, timestamp, sent_at: timestamp, picture_credit }
+    }
+}
+
 pub struct RateControl {
     fill_bytes_per_s: f64,
     capacity_bytes: f64,
@@ -102,23 +120,28 @@ fn round_quantizer(quantizer: f64) -> u8 {
 }
 
 impl RateControl {
-    /// The bucket is full at the first `set_bitrate`.
-    pub fn new(size: PictureSize) -> Self {
+    pub fn new(size: PictureSize, bucket: BucketState) -> Self {
+        let BucketState { available_bytes, timestamp, sent_at, picture_credit } = bucket;
         let bytes = TYPICAL_BYTES_PER_PIXEL * f64::from(size.width * size.height);
         Self {
             fill_bytes_per_s: 0.0,
             capacity_bytes: 0.0,
-            available_bytes: f64::INFINITY,
-            timestamp: SessionTimestamp(0),
+            available_bytes,
+            timestamp,
             interval_s: 0.0,
             difference: 0.0,
             quantizer: 0.0,
-            sent_at: SessionTimestamp(0),
-            picture_credit: MAX_PICTURE_BURST,
+            sent_at,
+            picture_credit,
             keyframe: Sample { bytes, quantizer: 30.0 },
             predicted: None,
             min_still_quantizer: 0.0,
         }
+    }
+
+    pub fn get_bucket_state(&self) -> BucketState {
+        let Self { available_bytes, timestamp, sent_at, picture_credit, .. } = *self;
+        BucketState { available_bytes, timestamp, sent_at, picture_credit }
     }
 
     /// Must precede `start_picture`, which limits the bucket to its new capacity.

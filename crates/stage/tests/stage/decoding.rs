@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use h264_reader::nal::sps::SeqParameterSet;
 use h264_reader::nal::{NalHeader, WritableNal};
 use trackmesh_media::codec::h264::{AccessUnit, parse_sequence_set, strip_start_code};
 
@@ -82,6 +83,37 @@ fn a_lost_reference_fails_each_job_until_the_next_idr_picture() {
     for backend in list_backends() {
         assert_eq!(list_failed_jobs(backend, &jobs), Vec::from_iter(10..39));
     }
+}
+
+fn is_reference_picture(job: &StageJob) -> bool {
+    let mut units = openh264::nal_units(&job.payload).filter_map(strip_start_code);
+    units.any(|unit| matches!(unit[0], 0x21 | 0x41 | 0x61))
+}
+
+#[test]
+fn the_loss_of_any_one_reference_fails_the_next_job_and_that_of_another_picture_none() {
+    for (options, allows_gaps) in [("-bf 1", false), ("-bf 3", false), ("-bf 1", true)] {
+        let mut jobs = build_jobs(&format!("{options} -b_strategy 0 -frames 24"), &[]);
+        jobs[0].payload = edit_sequence_sets(&jobs[0].payload, |sps| {
+            sps.gaps_in_frame_num_value_allowed_flag = allows_gaps;
+        });
+        for index in 1..jobs.len() - 1 {
+            let mut jobs = jobs.clone();
+            let expected = is_reference_picture(&jobs.remove(index)).then_some(index);
+            for backend in list_backends() {
+                let failed_index = list_failed_jobs(backend, &jobs).first().copied();
+                assert_eq!(failed_index, expected, "options={options:?} allows_gaps={allows_gaps}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_loss_of_15_references_is_not_taken_for_a_second_field() {
+    let mut jobs = build_jobs("-tune zerolatency -frames 22", &[]);
+    jobs.drain(5..20);
+    assert_eq!(list_failed_jobs(DecoderBackend::Builtin, &jobs), [5, 6]);
+    assert_eq!(list_failed_jobs(DecoderBackend::from_environment().unwrap(), &jobs), [5, 6]);
 }
 
 #[test]
@@ -194,6 +226,27 @@ fn a_truncated_frame_fails_each_job_until_the_next_idr_picture() {
 }
 
 #[test]
+fn pixels_that_are_zero_in_all_planes_are_no_missing_macroblocks() {
+    // The bottom rows are green from the start, or from the picture 10 on.
+    let green = ["lum", "cb", "cr"].map(|plane| format!(r"{plane}=p(X\,Y)*lt(Y\,H*0.8)")).join(":");
+    for options in ["-bf 0", "-profile:v baseline", "-slices 4 -bf 2 -b-pyramid none", "-bf 3"] {
+        for first_index in [0, 10] {
+            let filter = format!(r"geq={green}:enable=gte(n\,{first_index})");
+            let mut jobs = build_jobs(&format!("{options} -frames 20 -vf {filter}"), &[OUTPUT]);
+            assert!(transcode_with_each_decoder(&jobs).len() >= 18, "options={options:?}");
+            jobs.truncate(1);
+            let length = jobs[0].payload.len();
+            jobs[0].payload.truncate(length * 2 / 3);
+            assert_eq!(
+                list_failed_jobs(DecoderBackend::Builtin, &jobs),
+                [0],
+                "options={options:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn the_builtin_decoder_reports_nearly_every_truncation() {
     let mut missed = Vec::new();
     for options in ["-bf 0", "-bf 0 -slices 4", "-bf 0 -coder cavlc", "-g 1"] {
@@ -222,14 +275,13 @@ fn outputs_can_start_at_any_job_after_jobs_without_outputs() {
     assert_similar_pictures(&actual, &expected[23..38], "late start");
 }
 
-/// Also removes the declared reorder depth.
-fn remove_vui(payload: &[u8]) -> Vec<u8> {
+fn edit_sequence_sets(payload: &[u8], edit: impl Fn(&mut SeqParameterSet)) -> Vec<u8> {
     let mut output = Vec::new();
     for unit in openh264::nal_units(payload).filter_map(strip_start_code) {
         output.extend([0, 0, 1]);
         if unit[0] == 0x67 {
             let mut sps = parse_sequence_set(unit).unwrap();
-            sps.vui_parameters = None;
+            edit(&mut sps);
             sps.write_with_header(NalHeader::new(unit[0]).unwrap(), &mut output).unwrap();
         } else {
             output.extend(unit);
@@ -248,7 +300,8 @@ fn undeclared_reordering_loses_no_picture() {
         let mut jobs = build_jobs(options, &[OUTPUT]);
         for job in &mut jobs {
             job.is_idr = AccessUnit::parse(&job.payload).is_keyframe();
-            job.payload = remove_vui(&job.payload);
+            // This also removes the declared reorder depth.
+            job.payload = edit_sequence_sets(&job.payload, |sps| sps.vui_parameters = None);
         }
         if let Some(index) = undelayed_index {
             assert_eq!(transcode_jobs(&jobs[..index]).len(), index);

@@ -80,6 +80,23 @@ fn no_content_exceeds_the_limits_of_a_picture_or_a_second_or_causes_a_long_pause
 }
 
 #[test]
+fn an_output_keeps_its_limit_while_it_pauses_or_changes_its_size() {
+    let output = StageOutput { bitrate_bps: 300_000, ..OUTPUT };
+    for other_outputs in [vec![], vec![StageOutput { size_divisor: 2, ..output }]] {
+        let mut jobs = build_jobs(&format!("-preset ultrafast -vf {DOTS}"), &[output]);
+        jobs.iter_mut().step_by(4).for_each(|job| job.outputs.clone_from(&other_outputs));
+        let pictures = transcode_jobs(&jobs);
+        for first in &pictures {
+            let second = first.timestamp.0..first.timestamp.0 + 1_000_000;
+            let pictures = pictures.iter().filter(|it| second.contains(&it.timestamp.0));
+            let bit_count = 8 * pictures.map(|it| it.payload.len()).sum::<usize>();
+            assert!(bit_count <= 345_000, "bit_count={bit_count} other_outputs={other_outputs:?}");
+        }
+        assert!(pictures.iter().filter(|it| !it.payload.is_empty()).count() >= 40);
+    }
+}
+
+#[test]
 fn a_still_picture_that_exceeds_a_keyframe_becomes_sharp_and_stays_so() {
     let options =
         format!("-bf 0 -g 1000 -qp 10 -vf trim=end_frame=1,{DOTS},loop=-1:1,setpts=N/25/TB");

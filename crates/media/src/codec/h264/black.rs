@@ -13,7 +13,7 @@ use super::{
 
 const SPS_HEADER: u8 = 0x67;
 const IDR_HEADER: u8 = 0x65;
-const PPS_HEADER: u8 = 0x68;
+pub(super) const PPS_HEADER: u8 = 0x68;
 const REFERENCE_SLICE_HEADER: u8 = 0x61;
 /// Bounds the decoder's work at a recovery point. Encoders use a `frame_num` of up to 8 bits.
 const MAX_REFERENCE_COUNT: u32 = 1024;
@@ -32,7 +32,10 @@ const NEUTRAL_CHROMA: u8 = 128;
 
 type UnitWriter<'a> = BitWriter<ByteWriter<&'a mut Vec<u8>>>;
 
-fn build_unit(header: u8, write_fields: impl FnOnce(&mut UnitWriter) -> io::Result<()>) -> Vec<u8> {
+pub(super) fn build_unit(
+    header: u8,
+    write_fields: impl FnOnce(&mut UnitWriter) -> io::Result<()>,
+) -> Vec<u8> {
     let mut unit = vec![header];
     let mut bits = BitWriter::new(ByteWriter::new(&mut unit));
     write_fields(&mut bits)
@@ -41,7 +44,7 @@ fn build_unit(header: u8, write_fields: impl FnOnce(&mut UnitWriter) -> io::Resu
     unit
 }
 
-fn write_values(bits: &mut UnitWriter, values: &[u32]) -> io::Result<()> {
+pub(super) fn write_values(bits: &mut UnitWriter, values: &[u32]) -> io::Result<()> {
     values.iter().try_for_each(|value| bits.write_ue(*value))
 }
 

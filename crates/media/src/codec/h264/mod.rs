@@ -1,5 +1,6 @@
 //! H.264 access units in Annex B format.
 
+mod attenuation;
 mod black;
 mod parameter_sets;
 

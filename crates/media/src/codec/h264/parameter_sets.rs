@@ -11,7 +11,8 @@ use h264_reader::nal::sps::PicOrderCntType;
 use h264_reader::nal::{Nal, UnitType};
 use h264_reader::rbsp::BitRead;
 
-use super::{AccessUnit, get_unit_type, parse_sequence_set, parse_unit};
+use super::attenuation::build_attenuating_set;
+use super::{AccessUnit, get_unit_type, is_slice, parse_sequence_set, parse_unit};
 
 /// Exceeds a parameter set with all scaling lists, and bounds the cache.
 const MAX_UNIT_BYTES: usize = 4096;
@@ -29,8 +30,10 @@ pub struct PictureOrder {
     /// The short-term references that its marking removes. Bit 0 is the previous `frame_num`.
     pub removed_references: u64,
     pub max_reference_count: u32,
-    /// The values of `frame_num` that the next picture may have, unless the SPS allows any.
+    /// The values of `frame_num` that the next frame or field may have, unless the SPS allows any.
     pub next_frame_numbers: Option<[u32; 2]>,
+    /// The `frame_num` of the next picture of a progressive stream that lacks no reference.
+    pub successor_frame_number: u32,
 }
 
 #[derive(Default)]
@@ -131,6 +134,18 @@ impl ParameterSetCache {
         sets.map(Vec::as_slice).collect()
     }
 
+    /// Returns the picture of `access_unit` with its sets, changed so that its chroma stays closer to
+    /// its prediction. It has the same macroblocks.
+    pub fn attenuate_chroma(&self, access_unit: &AccessUnit) -> Option<AccessUnit> {
+        let sets = self.list_active_sets(access_unit);
+        let (sequence_set, picture_sets) = sets.split_first()?;
+        let picture_sets = picture_sets.iter().flat_map(|it| parse_picture_set(&self.context, it));
+        let mut units = vec![sequence_set.to_vec()];
+        units.extend(picture_sets.map(|pps| build_attenuating_set(&pps)));
+        units.extend(access_unit.units.iter().filter(|unit| is_slice(unit)).cloned());
+        Some(AccessUnit { units })
+    }
+
     /// Returns false also if the PPS of the NAL unit `slice` is not stored.
     pub fn is_cabac_slice(&self, slice: &[u8]) -> bool {
         let picture_set = read_leading_value(slice, 2).and_then(|id| self.picture_sets.get(&id));
@@ -166,15 +181,12 @@ impl ParameterSetCache {
         let is_reset = |operation: &_| {
             matches!(operation, MemoryManagementControlOperation::AllRefPicturesUnused)
         };
-        let next_frame_numbers = match &header.dec_ref_pic_marking {
-            _ if sps.gaps_in_frame_num_value_allowed_flag => None,
-            Some(DecRefPicMarking::Adaptive(list)) if list.iter().any(is_reset) => Some([0, 1]),
-            _ => Some([frame_number, (frame_number + 1) % frame_number_modulus]),
-        };
         let operations = match &header.dec_ref_pic_marking {
             Some(DecRefPicMarking::Adaptive(list)) => &list[..],
             _ => &[],
         };
+        let current_number = if operations.iter().any(is_reset) { 0 } else { frame_number };
+        let numbers = [current_number, (current_number + 1) % frame_number_modulus];
         let removed_references = operations.iter().fold(0, |mask, operation| match *operation {
             MemoryManagementControlOperation::ShortTermUnusedForRef {
                 difference_of_pic_nums_minus1: distance,
@@ -189,7 +201,8 @@ impl ParameterSetCache {
             is_reference,
             removed_references,
             max_reference_count: sps.max_num_ref_frames.max(1),
-            next_frame_numbers,
+            next_frame_numbers: (!sps.gaps_in_frame_num_value_allowed_flag).then_some(numbers),
+            successor_frame_number: numbers[usize::from(is_reference)],
         })
     }
 }
