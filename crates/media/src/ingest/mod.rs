@@ -131,6 +131,10 @@ pub enum IngestError {
     NotMpegTs { byte: u8, offset: u64 },
     #[error("the input has program_count={0}, expected 1 (ffmpeg: remove -program)")]
     ProgramCount(usize),
+    #[error(
+        "the stream with pid={pid:#x} and stream_type={stream_type:#04x} sends nothing that shows whether it is audio or video, so the streams after it map to no track; remove it or put it last (ffmpeg: -map)"
+    )]
+    UnidentifiedStream { pid: u16, stream_type: u8 },
     #[error("the input is lead_ms={lead_ms} ahead of real time (ffmpeg: put -re before each -i)")]
     FasterThanRealTime { lead_ms: i64 },
 }

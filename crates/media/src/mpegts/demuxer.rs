@@ -1,12 +1,12 @@
 //! Splits a transport stream into frames.
 
-use mpeg2ts::es::StreamId;
 use mpeg2ts_reader::packet::{ContinuityCounter, Packet, Pid};
 use mpeg2ts_reader::psi::pat::PAT_PID;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::MonotonicTime;
 
-use super::program::{Packetization, Program, ProgramReader, ProgramStream};
+use super::pending_program::PendingProgram;
+use super::program::{Packetization, Program, ProgramReader, ProgramStream, read_stream_kind};
 use super::stream::ElementaryStream;
 use crate::ingest::{IngestError, IngestWarning, SourceEvent, StreamDescription};
 
@@ -30,7 +30,10 @@ pub struct Demuxer {
     input_offset: u64,
     skipped_bytes: usize,
     program_reader: ProgramReader,
+    /// That of the latest PMT.
     program: Option<Program>,
+    /// Set until `streams` follows `program`.
+    pending_program: Option<PendingProgram>,
     /// By stream index. A stream that leaves the program keeps its index for a successor.
     streams: Vec<ElementaryStream>,
     /// The streams that the PMT does not identify, until their first PES packet.
@@ -59,6 +62,7 @@ impl Demuxer {
             skipped_bytes: 0,
             program_reader: ProgramReader::new(),
             program: None,
+            pending_program: None,
             streams: Vec::new(),
             unidentified_streams: Vec::new(),
             announced_streams: None,
@@ -104,6 +108,7 @@ impl Demuxer {
 
     /// Records that the transport may have lost input before the next `handle_input`.
     pub fn record_loss(&mut self) {
+        self.pending_program.iter_mut().for_each(|pending| pending.packets.clear());
         self.streams.iter_mut().for_each(ElementaryStream::record_loss);
     }
 
@@ -117,8 +122,28 @@ impl Demuxer {
     fn handle_packet(&mut self, packet: &Packet) -> Result<(), IngestError> {
         if let Some(program) = self.program_reader.handle_packet(packet)? {
             self.skipped_bytes = 0;
-            self.set_program(program);
+            if self.program.as_ref() != Some(&program) {
+                if self.pending_program.is_some() {
+                    self.record_loss();
+                }
+                self.pending_program = Some(PendingProgram::new(program.clone(), self.now));
+                self.program = Some(program);
+            }
         }
+        let Some(pending) = &mut self.pending_program else {
+            self.route_packet(packet);
+            return Ok(());
+        };
+        let is_complete = pending.hold_packet(packet, self.now)?;
+        if let Some(pending) = self.pending_program.take_if(|_| is_complete) {
+            self.set_streams(&pending.program);
+            let packets = pending.packets.chunks(Packet::SIZE);
+            packets.for_each(|bytes| self.route_packet(&Packet::new(bytes)));
+        }
+        Ok(())
+    }
+
+    fn route_packet(&mut self, packet: &Packet) {
         self.identify_stream(packet);
         if packet.pid() == PAT_PID && self.framing == Framing::Datagrams {
             let counter = packet.continuity_counter();
@@ -148,7 +173,6 @@ impl Demuxer {
             self.program_reader.packetization = Packetization::Unknown;
         }
         self.append_events(events);
-        Ok(())
     }
 
     /// FFmpeg does not interleave PES packets, so the start of one ends that of another stream.
@@ -183,10 +207,7 @@ impl Demuxer {
         }
     }
 
-    fn set_program(&mut self, program: Program) {
-        if self.program.as_ref() == Some(&program) {
-            return;
-        }
+    fn set_streams(&mut self, program: &Program) {
         let is_listed = |stream: &ElementaryStream| {
             program.streams.iter().any(|listed| {
                 Some(listed.pid) == stream.pid
@@ -209,7 +230,6 @@ impl Demuxer {
                 None => self.unidentified_streams.push(listed.clone()),
             }
         }
-        self.program = Some(program);
         // The list may replace a running encoder, so it waits for a stream that may be refused.
         if self.unidentified_streams.is_empty() {
             self.announce_streams();
@@ -234,23 +254,20 @@ impl Demuxer {
         }
     }
 
-    /// FFmpeg writes a codec without a stream type, such as AV1 or VP9, as private data. Only the
-    /// `stream_id` of its PES packets shows that it is video.
+    /// Adds or reports a stream on which the position of no other one depends.
     fn identify_stream(&mut self, packet: &Packet) {
         let mut streams = self.unidentified_streams.iter();
         let Some(index) = streams.position(|stream| stream.pid == packet.pid()) else { return };
         let payload = packet.payload().filter(|_| packet.payload_unit_start_indicator());
-        let Some(&[0, 0, 1, stream_id, ..]) = payload else { return };
-        let ProgramStream { pid, stream_type, .. } = self.unidentified_streams.remove(index);
-        if StreamId::new(stream_id).is_video() {
-            let codec = Err(format!("unknown with stream_type={stream_type:#04x}, such as AV1"));
-            self.add_stream(
-                pid,
-                StreamDescription { kind: TrackKind::Video, codec, layer_index: 0 },
-            );
+        let Some([0, 0, 1, ..]) = payload else { return };
+        let stream @ ProgramStream { pid, stream_type, .. } =
+            &self.unidentified_streams.remove(index);
+        if read_stream_kind(packet) == Some(TrackKind::Video) {
+            self.add_stream(*pid, stream.describe_unknown_codec(TrackKind::Video));
             self.announce_streams();
         } else {
-            let warning = IngestWarning::UnknownStream { pid: pid.into(), stream_type };
+            let warning =
+                IngestWarning::UnknownStream { pid: (*pid).into(), stream_type: *stream_type };
             self.append_events(vec![SourceEvent::Warning(warning)]);
         }
     }

@@ -4,6 +4,7 @@ mod audio;
 mod demuxer;
 mod muxer;
 pub(crate) mod opus;
+mod pending_program;
 mod pes;
 mod picture;
 mod picture_timer;

@@ -10,7 +10,7 @@ use mpeg2ts_reader::psi::{
     SectionCommonHeader, SectionPacketConsumer, SectionSyntaxSectionProcessor, TableSyntaxHeader,
     WholeSectionSyntaxPayloadParser,
 };
-use trackmesh_protocol::manifest::TrackKind::{Audio, Video};
+use trackmesh_protocol::manifest::TrackKind::{self, Audio, Video};
 
 use super::opus;
 use crate::codec::Codec;
@@ -24,6 +24,12 @@ const SERVICE_DESCRIPTOR_TAG: u8 = 0x48;
 /// The offset of the first service's first descriptor in the body of an SDT.
 const SERVICE_DESCRIPTOR_OFFSET: usize = 8;
 const CRC_BYTES: usize = 4;
+/// Private sections, DSM-CC, metadata, text, SCTE-35 and Blu-ray subtitles.
+const DATA_STREAM_TYPES: [u8; 15] =
+    [0x05, 0x0a, 0x0b, 0x0c, 0x0d, 0x14, 0x15, 0x16, 0x17, 0x18, 0x19, 0x1d, 0x86, 0x90, 0x92];
+/// Metadata, VBI data, teletext, DVB subtitles, data broadcast and ARIB captions.
+const DATA_DESCRIPTOR_TAGS: [u8; 7] = [0x26, 0x45, 0x46, 0x56, 0x59, 0x66, 0xfd];
+const DATA_FORMAT_IDENTIFIERS: [&[u8]; 3] = [b"KLVA", b"ID3 ", b"VANC"];
 
 descriptor_enum! {
     RawDescriptor {
@@ -66,6 +72,26 @@ pub(super) struct ProgramStream {
     pub stream_type: u8,
     /// `None` unless the PMT identifies an audio or video codec.
     pub description: Option<StreamDescription>,
+    /// Whether the PMT shows that a stream without `description` is neither audio nor video.
+    pub is_declared_data: bool,
+}
+
+impl ProgramStream {
+    pub fn describe_unknown_codec(&self, kind: TrackKind) -> StreamDescription {
+        let example = if kind == Video { "AV1" } else { "PCM" };
+        let name = format!("unknown with stream_type={:#04x}, such as {example}", self.stream_type);
+        StreamDescription { kind, codec: Err(name), layer_index: 0 }
+    }
+}
+
+/// Returns the kind that the `stream_id` of the PES packet at the start of `packet` implies.
+pub(super) fn read_stream_kind(packet: &Packet) -> Option<TrackKind> {
+    match packet.payload()? {
+        [0, 0, 1, 0xe0..=0xef, ..] => Some(Video),
+        // FFmpeg writes audio other than that of MPEG as `private_stream_1`.
+        [0, 0, 1, 0xbd | 0xc0..=0xdf, ..] => Some(Audio),
+        _ => None,
+    }
 }
 
 #[derive(Clone, PartialEq)]
@@ -151,11 +177,21 @@ fn parse_program(body: &[u8]) -> Option<Program> {
         pid: stream.elementary_pid(),
         stream_type: stream.stream_type().0,
         description: describe_stream(&stream),
+        is_declared_data: is_declared_data(&stream),
     };
     Some(Program {
         clock_pid: section.pcr_pid(),
         streams: section.streams().map(describe).collect(),
     })
+}
+
+fn is_declared_data(stream: &StreamInfo) -> bool {
+    DATA_STREAM_TYPES.contains(&stream.stream_type().0)
+        || stream.descriptors().flatten().any(|RawDescriptor::Any(raw)| {
+            DATA_DESCRIPTOR_TAGS.contains(&raw.tag)
+                || raw.tag == opus::REGISTRATION_DESCRIPTOR_TAG
+                    && DATA_FORMAT_IDENTIFIERS.iter().any(|it| raw.payload.starts_with(it))
+        })
 }
 
 fn describe_stream(stream: &StreamInfo) -> Option<StreamDescription> {
@@ -179,6 +215,7 @@ fn describe_stream(stream: &StreamInfo) -> Option<StreamDescription> {
         (0x10, _) => (Video, "MPEG-4 Part 2"),
         (0x24, _) => (Video, "HEVC"),
         (0x33, _) => (Video, "VVC"),
+        (0xd1, _) => (Video, "Dirac"),
         (0x06, Some(b"AV01")) => (Video, "AV1"),
         (0x03 | 0x04, _) => (Audio, "MP2 or MP3"),
         (0x11, _) => (Audio, "AAC in LATM"),

@@ -165,6 +165,47 @@ fn repair_table_checksum(input: &mut [u8]) {
     *checksum = mpeg2ts_reader::mpegts_crc::sum32(section).to_be_bytes();
 }
 
+/// Gives the first stream of the PMT `stream_type`.
+fn replace_first_stream_type(input: &mut [u8], stream_type: u8) {
+    input[PACKET_BYTES + 6 + usize::from(input[PACKET_BYTES + 4]) + 12] = stream_type;
+    repair_table_checksum(input);
+}
+
+#[test]
+fn a_stream_in_an_unknown_codec_keeps_its_position_whenever_it_starts() {
+    for codec in [Codec::H264, Codec::Aac] {
+        for order in [[0, 1, 2], [2, 0, 1], [1, 2, 0]] {
+            let frames = order.map(|index| build_frame(index, 0, build_payload(codec, 9 + index)));
+            let mut input = mux_frames(&[codec; 3], &frames);
+            replace_first_stream_type(&mut input, 0x06);
+            let events = demux_input(Framing::ByteStream, &input);
+            let SourceEvent::Streams(streams) = &events[0] else { panic!("events={events:?}") };
+            let streams = Vec::from_iter(streams.iter().map(|it| (it.kind, it.codec.is_ok())));
+            assert_eq!(streams, [false, true, true].map(|is_known| (codec.kind(), is_known)));
+            let mut expected = Vec::from(frames);
+            expected.retain(|frame| frame.stream_index > 0);
+            expected.sort_by_key(|frame| frame.stream_index);
+            assert_eq!(sort_frames(events), expected, "order={order:?}");
+        }
+    }
+}
+
+#[test]
+fn a_silent_stream_of_an_unknown_kind_is_refused_and_one_of_data_is_skipped() {
+    let unidentified = IngestError::UnidentifiedStream { pid: 0x40, stream_type: 0x06 };
+    for (stream_type, expected) in [(0x06, [Ok(0), Err(unidentified)]), (0x86, [Ok(1), Ok(1)])] {
+        let mut demuxer = Demuxer::new(Framing::ByteStream);
+        let frame_counts = [0, 9_000_000].map(|time_us| {
+            let frame = build_frame(1, time_us, build_payload(Codec::Aac, 9));
+            let mut input = mux_frames(&[Codec::Aac; 2], &[frame]);
+            replace_first_stream_type(&mut input, stream_type);
+            demuxer.record_arrival(trackmesh_protocol::time::MonotonicTime(time_us));
+            demuxer.handle_input(&input).map(|events| select_frames(events).len())
+        });
+        assert_eq!(frame_counts, expected);
+    }
+}
+
 #[test]
 fn corrupt_input_never_panics_and_the_demuxer_recovers() {
     let frames = build_frames([120, 130, 400, 140, 150]);
