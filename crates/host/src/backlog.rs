@@ -70,10 +70,7 @@ impl StallDetector {
             drained_at += ENCODER_DRAIN_DURATION;
         }
         for socket in self.sockets.iter().filter_map(Weak::upgrade) {
-            socket.send_modify(|stall| {
-                let stall = stall.get_or_insert(Stall { started_at, drained_at });
-                stall.drained_at = stall.drained_at.max(drained_at);
-            });
+            SocketBacklog(socket).record_stall(started_at, drained_at);
         }
     }
 }
@@ -82,6 +79,15 @@ impl StallDetector {
 pub struct SocketBacklog(Arc<StallSender>);
 
 impl SocketBacklog {
+    /// Records that the socket was not read from `started_at`, and cannot be empty before `drained_at`.
+    pub fn record_stall(&self, started_at: MonotonicTime, drained_at: MonotonicTime) {
+        self.0.send_modify(|stall| {
+            let stall = stall.get_or_insert(Stall { started_at, drained_at });
+            stall.started_at = stall.started_at.min(started_at);
+            stall.drained_at = stall.drained_at.max(drained_at);
+        });
+    }
+
     /// Returns the longest time for which a frame that is read `now` may have waited.
     pub fn get_max_wait(&self, now: MonotonicTime) -> Duration {
         self.0.borrow().map_or(Duration::ZERO, |stall| now - stall.started_at)

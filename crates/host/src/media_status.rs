@@ -129,14 +129,13 @@ impl MediaRegistry {
         self.list_connections().into_iter().find(|status| status.id == id)?.close_request
     }
 
-    /// Confirms the encoders of `track` and of its renditions. Returns whether it has any.
-    pub fn confirm_input(&self, track: &str) -> bool {
+    /// Confirms the streams of `target`, which is `TRACK` or `TRACK/RENDITION`. Returns whether it has any.
+    pub fn confirm_input(&self, target: &str) -> bool {
         let mut has_encoder = false;
         for status in self.0.lock().iter() {
             let ConnectionStatus { role, open, streams, .. } = &mut *status.lock();
             for stream in streams.iter_mut().filter(|_| *open && *role == ConnectionRole::Encoder) {
-                let name = stream.track.as_ref().and_then(|name| name.split('/').next());
-                if name.is_some_and(|name| fold_name(name) == fold_name(track)) {
+                if stream.track.as_ref().is_some_and(|name| fold_name(name) == fold_name(target)) {
                     (stream.has_new_confirmation, has_encoder) = (true, true);
                 }
             }
@@ -177,9 +176,12 @@ impl ConnectionRecord {
         self.0.lock().streams.iter_mut().for_each(|stream| stream.record_warning(&warning));
     }
 
-    /// Returns true once for each stream that has been confirmed.
-    pub fn take_confirmation(&self) -> bool {
-        self.0.lock().streams.iter_mut().any(|it| std::mem::take(&mut it.has_new_confirmation))
+    /// Returns the indexes of the streams that have been confirmed since the previous call.
+    pub fn take_confirmations(&self) -> Vec<usize> {
+        let streams = &mut self.0.lock().streams;
+        (0..streams.len())
+            .filter(|index| std::mem::take(&mut streams[*index].has_new_confirmation))
+            .collect()
     }
 
     pub fn update_stream(&self, stream_index: usize, update: impl FnOnce(&mut StreamStatus)) {

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use trackmesh_host_core::{CaptureTime, FrameAnnotations, PublishError, PublishReceipt};
+use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_media::ingest::{TrackFrame, TrackTarget};
 use trackmesh_media::output::describe_format;
 use trackmesh_media::silence::SilenceDetector;
@@ -24,6 +25,7 @@ use crate::handle::{HostError, HostHandle};
 /// Exceeds the frame interval of a screen capture that shows a still picture.
 pub const RESERVATION_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const STILL_PICTURE_INTERVAL: Duration = Duration::from_millis(500);
+pub const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An encoder's first picture stays for this long, because no interval shows its frame rate yet.
 const FIRST_PICTURE_HOLD_TIME: Duration = Duration::from_secs(60);
 
@@ -95,6 +97,12 @@ pub(crate) async fn announce_still_pictures(host: HostHandle) {
 /// Returns whether a source with `protocol` has the host's token or its standard input.
 fn is_authenticated(protocol: &str) -> bool {
     !matches!(protocol, "udp" | "tcp")
+}
+
+/// Returns whether a decoder without parameter sets can start at `payload`, which is no IDR picture.
+fn is_complete_recovery_point(payload: &[u8]) -> bool {
+    let unit = AccessUnit::parse(payload);
+    !unit.is_keyframe() && unit.is_recovery_point() && unit.parse_format().is_some()
 }
 
 /// Holds the current [`Publisher`] of each stream.
@@ -293,6 +301,7 @@ impl Publisher {
         let next = self.annotations.get_mut();
         (next.added_delay, next.quarter_turns) = (frame.added_delay, frame.quarter_turns);
         next.is_recovery_point = frame.is_recovery_point;
+        next.stale_reference_age = frame.stale_reference_age;
         next.capture_time =
             if frame.is_verified { CaptureTime::Bounded } else { CaptureTime::Unverified };
     }
@@ -317,6 +326,11 @@ impl Publisher {
         self.silence.get_mut().get_or_insert_default();
     }
 
+    /// Returns false once another source has replaced this one.
+    pub(crate) fn is_current(&self) -> bool {
+        self.keyframe_requests.has_changed().is_ok()
+    }
+
     /// Makes the next frame carry `gap`.
     pub(crate) fn record_loss(&mut self) {
         self.annotations.get_mut().follows_loss = true;
@@ -324,9 +338,8 @@ impl Publisher {
 
     /// Records that the encoder sends, although the frame is not published.
     pub(crate) async fn record_withheld_frame(&self) -> Result<(), HostError> {
-        let (stream, is_current) =
-            (self.stream.clone(), self.keyframe_requests.has_changed().is_ok());
-        if !is_current {
+        let stream = self.stream.clone();
+        if !self.is_current() {
             return Ok(());
         }
         self.host.call(move |state, now| state.publishers.record_withheld_frame(now, &stream)).await
@@ -335,7 +348,7 @@ impl Publisher {
     /// Records that the encoder sends another stream.
     pub(crate) async fn record_activity(&self) -> Result<(), HostError> {
         let stream = self.stream.clone();
-        if self.keyframe_requests.has_changed().is_err() {
+        if !self.is_current() {
             return Ok(());
         }
         self.host.call(move |state, now| state.publishers.record_activity(now, &stream)).await
@@ -345,6 +358,10 @@ impl Publisher {
         let mut next = self.annotations.lock();
         if let Some(format) = describe_format(payload, keyframe) {
             next.format = format;
+        }
+        // Ingest has examined its own frames.
+        if self.protocol.is_empty() && !next.is_opaque {
+            next.is_recovery_point = is_annex_b(payload) && is_complete_recovery_point(payload);
         }
         let follows_loss = std::mem::take(&mut next.follows_loss);
         let is_silent = !is_annex_b(payload)
@@ -358,44 +375,24 @@ impl Publisher {
         metadata: PublishMetadata,
         payload: Bytes,
     ) -> Result<PublishReceipt, HostError> {
-        let stream = self.stream.clone();
-        if self.keyframe_requests.has_changed().is_err() {
-            let protocol = self.protocol.clone();
-            self.host
-                .call(move |state, now| state.publishers.reserve_stream(now, &stream, protocol))
-                .await?;
-            return Err(self.get_close_reason());
-        }
         let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
         if metadata.timestamp_us.is_none() {
             annotations.capture_time = CaptureTime::Bounded;
         }
-        let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());
-        let may_pause = self.protocol.is_empty()
-            && !self.repeats_pictures
-            && metadata.keyframe
-            && !annotations.is_opaque
-            && is_annex_b(&payload);
-        let result = self.host.call(move |state, now| {
-            state.publishers.record_frame(now, &stream);
-            if may_pause {
-                state.publishers.allow_pauses(&stream);
+        let read_at = self.host.clock.now();
+        // The media stage needs every frame, also one that is then too late to send.
+        let result = loop {
+            match self.submit_frame(metadata, payload.clone(), annotations.clone()).await? {
+                Some(result) => break result,
+                None => tokio::time::sleep(CLOCK_POLL_INTERVAL).await,
             }
-            annotations.max_wait =
-                backlog.map(|backlog| backlog.get_max_wait(now)).unwrap_or_default();
-            let mut spelling = spelling.lock();
-            let StreamName { track, rendition } = spelling.resolve_names(state, now);
-            state.core.set_local_readers(state.published_frames.has_receivers());
-            state.core.publish_annotated_frame(
-                now,
-                track,
-                rendition.as_deref(),
-                metadata,
-                &payload,
-                &annotations,
-            )
-        });
-        let result = result.await?;
+            let now = self.host.clock.now();
+            // The timestamps of ingest do not depend on the wait.
+            if self.protocol.is_empty() {
+                annotations.max_wait = now - read_at;
+            }
+            self.backlog.iter().for_each(|backlog| backlog.record_stall(read_at, now));
+        };
         match result {
             // The frame has reached no stream, so the next one repeats its annotations.
             Err(
@@ -406,6 +403,55 @@ impl Publisher {
             _ => self.annotations.lock().starts_connection = false,
         }
         Ok(result?)
+    }
+
+    /// Returns `None` while the host verifies its clock after a pause, which takes at most 1 s.
+    async fn submit_frame(
+        &self,
+        metadata: PublishMetadata,
+        payload: Bytes,
+        mut annotations: FrameAnnotations,
+    ) -> Result<Option<Result<PublishReceipt, PublishError>>, HostError> {
+        let stream = self.stream.clone();
+        if !self.is_current() {
+            let protocol = self.protocol.clone();
+            self.host
+                .call(move |state, now| state.publishers.reserve_stream(now, &stream, protocol))
+                .await?;
+            return Err(self.get_close_reason());
+        }
+        let (backlog, spelling) = (self.backlog.clone(), self.spelling.clone());
+        let may_pause = self.protocol.is_empty()
+            && !self.repeats_pictures
+            && metadata.keyframe
+            && !annotations.is_opaque
+            && is_annex_b(&payload);
+        let result = self.host.call(move |state, now| {
+            if state.core.get_session_timestamp(now).is_none()
+                && state.core.get_status(now).name.is_some()
+            {
+                return None;
+            }
+            state.publishers.record_frame(now, &stream);
+            if may_pause {
+                state.publishers.allow_pauses(&stream);
+            }
+            if let Some(backlog) = backlog {
+                annotations.max_wait = backlog.get_max_wait(now);
+            }
+            let mut spelling = spelling.lock();
+            let StreamName { track, rendition } = spelling.resolve_names(state, now);
+            state.core.set_local_readers(state.published_frames.has_receivers());
+            Some(state.core.publish_annotated_frame(
+                now,
+                track,
+                rendition.as_deref(),
+                metadata,
+                &payload,
+                &annotations,
+            ))
+        });
+        result.await
     }
 
     /// Waits until a subscriber needs a keyframe. Fails when the publisher is replaced or the

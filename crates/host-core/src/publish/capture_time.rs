@@ -11,7 +11,7 @@ use trackmesh_protocol::off_air::{Audience, ONGOING, OffAirRecord};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::track::PublishedTrack;
-use super::{FrameAnnotations, PublishError, SubmittedFrame};
+use super::{PublishError, SubmittedFrame};
 
 /// Later input waits for a confirmation or the end of its initial burst. Its lateness enters no
 /// verdict, which would be final, and brings back no `mask`.
@@ -45,11 +45,10 @@ impl PublishedTrack {
     /// Returns by how much the capture of `frame`, on the directors' clock, may precede its timestamp.
     /// Is zero for video, whose monitor bus is a preview from which a take must not wait.
     pub fn compute_audio_input_delay(&self, frame: &SubmittedFrame) -> Duration {
-        let FrameAnnotations { capture_time, added_delay, .. } = *frame.annotations;
-        match (self.descriptor.kind, capture_time) {
+        match (self.descriptor.kind, frame.annotations.capture_time) {
             (TrackKind::Video, _) => Duration::ZERO,
             (_, CaptureTime::Unverified) => Duration::from_millis(u32::MAX.into()),
-            _ => self.get_margin(frame).saturating_add(added_delay + frame.clock_lead),
+            _ => self.get_margin(frame).saturating_add(compute_lateness(frame) + frame.clock_lead),
         }
     }
 
@@ -121,5 +120,12 @@ fn compute_earliest_arrival(frame: &SubmittedFrame) -> SessionTimestamp {
         return SessionTimestamp(0);
     }
     let timestamp = frame.metadata.timestamp_us.unwrap_or(frame.session_time);
-    SessionTimestamp(timestamp.0.saturating_sub(frame.annotations.added_delay.as_micros() as u64))
+    SessionTimestamp(timestamp.0.saturating_sub(compute_lateness(frame).as_micros() as u64))
+}
+
+/// Returns how far stalls and buffering may have moved the timestamp of `frame`. The default
+/// timestamp is the time of the read, which a stall of the host delays.
+fn compute_lateness(frame: &SubmittedFrame) -> Duration {
+    let wait = frame.metadata.timestamp_us.is_none().then_some(frame.annotations.max_wait);
+    frame.annotations.added_delay.saturating_add(wait.unwrap_or_default())
 }

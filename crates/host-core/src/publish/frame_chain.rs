@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use super::output_queue::MAX_QUEUE_LENGTH;
+use super::output_queue::MAX_EARLY_FRAME_COUNT;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum FrameState {
@@ -30,7 +30,7 @@ impl FrameChain {
         if follows_loss {
             *state = FrameState::FollowsLoss;
         }
-        if self.frames.len() > 2 * MAX_QUEUE_LENGTH {
+        if self.frames.len() > 2 * MAX_EARLY_FRAME_COUNT {
             self.frames.pop_first();
         }
     }

@@ -14,7 +14,10 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use crate::links::FRAME_LIFETIME;
 
 /// Beyond this many frames, the first one stops waiting.
-pub(super) const MAX_QUEUE_LENGTH: usize = 256;
+const MAX_QUEUE_LENGTH: usize = 256;
+/// Small frames wait for their timestamps up to this many, which is `MAX_TIMESTAMP_LEAD` at 1 ms each.
+pub(super) const MAX_EARLY_FRAME_COUNT: usize = 2048;
+const MAX_EARLY_FRAME_BYTES: usize = 64 << 20;
 /// The longest that a frame which needs no stage waits for earlier ones.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(150);
 /// The stage holds a picture for B-frames this long after both its capture and its submission.
@@ -150,6 +153,12 @@ impl OutputQueue {
         }
     }
 
+    fn has_too_many_early_frames(&self) -> bool {
+        let sizes = self.frames.iter().map(|(queued, _)| queued.payload.len());
+        self.frames.len() > MAX_EARLY_FRAME_COUNT
+            || self.frames.len() > MAX_QUEUE_LENGTH && sizes.sum::<usize>() > MAX_EARLY_FRAME_BYTES
+    }
+
     /// Returns the next frame and its sequence number, unless it must wait.
     pub fn pop_frame(&mut self, now: MonotonicTime) -> Option<(u64, QueuedFrame)> {
         self.release_at = None;
@@ -170,7 +179,7 @@ impl OutputQueue {
             let first_due_at = self.frames.iter().map(|(queued, _)| queued.frame.due_at).min()?;
             let release_at = first_due_at.max(first.frame.due_at - MAX_SENT_FRAME_LEAD);
             let blocks_others =
-                release_at >= first_due_at + FRAME_LIFETIME || self.frames.len() > MAX_QUEUE_LENGTH;
+                release_at >= first_due_at + FRAME_LIFETIME || self.has_too_many_early_frames();
             if release_at > now && !blocks_others {
                 self.release_at = Some(release_at);
                 return None;

@@ -6,6 +6,7 @@ use trackmesh_protocol::ids::StreamId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::operation::Operation;
 use trackmesh_protocol::route::Route;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::edits::build_edit;
 use crate::network::Network;
@@ -55,6 +56,21 @@ fn list_early_frames(network: &Network, expected_lane: usize) -> Vec<&DeliveredF
         _ => None,
     });
     frames.collect()
+}
+
+#[test]
+fn short_audio_frames_that_wait_for_their_timestamps_all_arrive() {
+    let mut network = start_voice();
+    for _ in 0..1_200 {
+        let timestamp_us = Some(SessionTimestamp(network.get_timestamp().0 + 1_990_000));
+        let metadata = PublishMetadata { keyframe: true, timestamp_us };
+        let (now, core) = (network.now, &mut network.hosts[0].core);
+        core.publish_frame(now, "voice", None, metadata, b"xxxx").unwrap();
+        network.advance_time(2);
+    }
+    network.advance_time(2_100);
+    assert_eq!(network.get_sequences(1), Vec::from_iter(0..1_210));
+    assert!(network.hosts[1].frames[1..].iter().all(|frame| !frame.metadata.gap));
 }
 
 #[test]

@@ -34,6 +34,13 @@ fn publish_frame(
 ) -> Result<(), PublishError> {
     let added_delay = Duration::from_millis(lateness_ms);
     let annotations = FrameAnnotations { capture_time, added_delay, ..Default::default() };
+    publish_annotated_frame(network, annotations)
+}
+
+fn publish_annotated_frame(
+    network: &mut Network,
+    annotations: FrameAnnotations,
+) -> Result<(), PublishError> {
     let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
     let (now, core) = (network.now, &mut network.hosts[0].core);
     let payload = b"\0\0\x01\x67\x42\0\0\x01\x68\xce\0\0\x01\x65\x88";
@@ -99,6 +106,23 @@ fn a_clear_starts_at_its_verdict_and_follows_the_delay_that_the_crew_has_set() {
     }
     let edit_counts = network.hosts[1].frames.iter().map(|frame| frame.metadata.edits.len());
     assert_eq!(Vec::from_iter(edit_counts), [1, 1, 1, 0, 0]);
+}
+
+#[test]
+fn the_wait_of_a_frame_without_a_timestamp_moves_it_past_no_clear() {
+    for capture_time in [CaptureTime::Bounded, CaptureTime::Stated] {
+        let mut network = start_network();
+        publish_frame(&mut network, capture_time, 0).unwrap();
+        submit_edit(&mut network, 1, None, EditOperation::Blank);
+        network.advance_time(100);
+        let delay_ms = submit_edit(&mut network, 2, None, CLEAR);
+        network.advance_time(delay_ms.cast_unsigned() + 100);
+        for (wait_ms, expected) in [(230, Err(PublishError::PrecedesClear)), (90, Ok(()))] {
+            let max_wait = Duration::from_millis(wait_ms);
+            let annotations = FrameAnnotations { capture_time, max_wait, ..Default::default() };
+            assert_eq!(publish_annotated_frame(&mut network, annotations), expected);
+        }
+    }
 }
 
 #[test]

@@ -112,7 +112,7 @@ pub async fn list_connections(State(host): State<HostHandle>) -> Json<Vec<Connec
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct InputConfirmation {
-    /// Without the host prefix.
+    /// Without the host prefix. `TRACK/RENDITION` names the separate encoder of a rendition.
     track: String,
 }
 

@@ -14,11 +14,12 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::handle::{HostError, HostHandle};
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
-use crate::publisher::{Publisher, RESERVATION_TIMEOUT, STILL_PICTURE_INTERVAL};
+use crate::publisher::{
+    CLOCK_POLL_INTERVAL, Publisher, RESERVATION_TIMEOUT, STILL_PICTURE_INTERVAL,
+};
 
 /// Headers, other tracks, relays and retransmissions may need the rest of the delivery deadline.
 const LARGE_FRAME_TRANSFER_TIME: Duration = Duration::from_millis(200);
-const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// An encoder that restarts may connect before the host has read the end of its last connection.
 const DISCONNECT_DETECTION_TIME: Duration = Duration::from_millis(100);
 
@@ -396,8 +397,11 @@ impl IngestSession {
         if self.publishers[stream_index].as_mut().is_some_and(Publisher::take_keyframe_request) {
             self.pipeline.handle_keyframe_request(now, stream_index);
         }
-        if self.record.take_confirmation() {
-            self.pipeline.confirm_input();
+        for index in self.record.take_confirmations() {
+            // The statement is about the encoder that is on air.
+            if self.publishers[index].as_ref().is_some_and(Publisher::is_current) {
+                self.pipeline.confirm_input(index);
+            }
         }
         self.pipeline.set_earlier_timeline(stream_index, self.host.timelines.find_timeline(&name));
         let frame = self.pipeline.handle_frame(now, frame)?;
@@ -430,6 +434,7 @@ impl IngestSession {
         let payload_bytes = payload.len();
         let result = publisher.publish_frame(metadata, payload).await;
         Ok(result.map(|receipt| {
+            self.pipeline.handle_silence(stream_index, receipt.is_silent);
             self.record.update_stream(stream_index, |stream| {
                 stream.passed_frames += 1;
                 if let Some(warning) = &receipt.warning {

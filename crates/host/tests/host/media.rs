@@ -1,10 +1,13 @@
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use tokio_tungstenite::tungstenite::Message;
-use trackmesh_host::{FrameReader, Publisher};
+use trackmesh_host::{ClockSkew, FrameReader, HostError, Publisher};
+use trackmesh_host_core::PublishError;
+use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_protocol::api::PublisherMessage;
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::{
@@ -380,6 +383,46 @@ async fn mpegts_output_continues_after_the_last_frame() {
     for _ in 0..=frame_count {
         assert!(run_with_timeout(output.chunk()).await.unwrap().is_some());
     }
+}
+
+#[derive(Debug)]
+struct ClockJump(AtomicI64);
+
+impl ClockSkew for ClockJump {
+    fn compute_skew_us(&self, _elapsed_us: i64) -> i64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+#[tokio::test]
+async fn a_frame_waits_while_the_host_verifies_its_clock() {
+    static JUMP: ClockJump = ClockJump(AtomicI64::new(0));
+    let session = TestSession::start(|options| options.clock_skew = Some(&JUMP)).await;
+    let publisher =
+        Publisher::open(session.alice.host.handle(), "camera".into(), None).await.unwrap();
+    JUMP.0.store(1_000_000, Ordering::Relaxed);
+    let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+    let result = run_with_timeout(publisher.publish_frame(metadata, build_payload().into())).await;
+    // The frame has reached its track, which may find it too old.
+    let expected = HostError::Publish(PublishError::UnknownFrameAge);
+    assert!(result.as_ref().err().is_none_or(|error| *error == expected), "result={result:?}");
+}
+
+#[tokio::test]
+async fn published_video_starts_at_a_recovery_point() {
+    let session = TestSession::start(|_| {}).await;
+    let mut reader = session.bob.open_socket("/v1/frames").await;
+    let mut encoder = session.alice.open_socket(PUBLISH_PATH).await;
+    let mut payload = AccessUnit::build_black_format(Default::default()).to_annex_b();
+    payload.extend(b"\0\0\x01\x06\x06\x01\xc4\x80\0\0\x01\x41\x9a\x21");
+    let frame = build_frame(true, &payload);
+    tokio::spawn(async move {
+        while encoder.send(frame.clone()).await.is_ok() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    });
+    let message = read_message(&mut reader).await;
+    assert_eq!(decode_frame_message::<FrameMetadata>(&message).unwrap().1, payload);
 }
 
 #[tokio::test]

@@ -107,9 +107,12 @@ impl EncoderClock {
         Some(earlier_timeline.unwrap_or_default().follow_encoder(timeline, decode_time_us))
     }
 
-    pub fn confirm_input(&mut self) {
-        self.timelines.values_mut().for_each(Timeline::confirm_input);
-        self.streams.values_mut().for_each(|it| it.confirmed_pause_us = it.assumed_pause_us);
+    pub fn confirm_input(&mut self, stream_index: usize) {
+        let Some(stream) = self.streams.get_mut(&stream_index) else { return };
+        stream.confirmed_pause_us = stream.assumed_pause_us;
+        if let Some(timeline) = stream.timeline_id.and_then(|id| self.timelines.get_mut(&id)) {
+            timeline.confirm_input();
+        }
     }
 
     pub fn record_progress(&mut self, now: SessionTimestamp, stream_index: usize, time_us: i64) {

@@ -166,9 +166,10 @@ impl IngestPipeline {
         timeline.filter(|_| !self.clock.has_independent_streams)
     }
 
-    /// Records the statement that the encoder's latest frames were punctual.
-    pub fn confirm_input(&mut self) {
-        self.clock.confirm_input();
+    /// Records the statement that the stream's latest frames were punctual. It also covers the
+    /// streams whose times are related to those of this one.
+    pub fn confirm_input(&mut self, stream_index: usize) {
+        self.clock.confirm_input(stream_index);
     }
 
     /// See [`super::SourceEvent::Progress`].

@@ -82,7 +82,7 @@ fn the_hold_of_a_picture_moves_it_past_no_clear() {
             receiver.send_picture(time_us, false);
             time_us += *intervals_us.choose(&mut random).unwrap();
             if random.random_ratio(1, 10) {
-                receiver.pipeline.confirm_input();
+                receiver.pipeline.confirm_input(0);
             }
         }
         for ([capture_us, release_us], frame) in receiver.pictures {

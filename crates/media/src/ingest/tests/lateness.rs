@@ -332,7 +332,7 @@ fn another_encoder_inherits_no_lateness_and_needs_one_confirmation() {
         assert_eq!(track.send_frames(20..25, 7).added_delay.as_secs(), 7);
         track.pipeline = IngestPipeline::default();
         assert!(!track.send_frames(missed_s..missed_s + 5, transit_s).is_verified);
-        track.pipeline.confirm_input();
+        track.pipeline.confirm_input(0);
         for start_s in [missed_s + 5, missed_s + 10] {
             let frame = track.send_frames(start_s..start_s + 5, transit_s);
             assert!(frame.is_verified && frame.added_delay.is_zero(), "{frame:?}");
@@ -374,10 +374,32 @@ fn a_confirmation_ends_the_lateness_of_a_pause_and_covers_no_later_stall() {
     track.pipeline.take_warning();
     track.send_frames(20..21, 15);
     assert_eq!(track.pipeline.take_warning(), Some(IngestWarning::LateEncoder));
-    track.pipeline.confirm_input();
+    track.pipeline.confirm_input(0);
     assert_eq!(track.send_frames(21..25, 15).added_delay.as_secs(), 0);
-    track.pipeline.confirm_input();
+    track.pipeline.confirm_input(0);
     assert_eq!(track.send_frames(25..30, 19).added_delay.as_secs(), 4);
+}
+
+#[test]
+fn a_confirmation_covers_only_the_streams_with_related_times() {
+    for (offset_s, expected) in [(0, [true, true]), (500, [true, false])] {
+        let mut pipeline = IngestPipeline::default();
+        pipeline.set_streams(&vec![Codec::Opus.into(); 2], SessionTimestamp(0));
+        let mut are_verified = [false; 2];
+        for time_us in (100_000_000..104_000_000).step_by(20_000) {
+            if time_us == 103_000_000 {
+                assert_eq!(are_verified, [false; 2]);
+                pipeline.confirm_input(0);
+            }
+            let now = SessionTimestamp(SESSION_START_US.strict_add_signed(time_us));
+            are_verified = [0, 1].map(|index| {
+                let time_us = time_us + index as i64 * offset_s * 1_000_000;
+                let frame = build_frame(index, time_us, build_payload(Codec::Opus, 1));
+                pipeline.handle_frame(now, frame).unwrap().unwrap().is_verified
+            });
+        }
+        assert_eq!(are_verified, expected, "offset_s={offset_s}");
+    }
 }
 
 #[test]
