@@ -42,7 +42,7 @@ export class TrackRecordClient {
 
   /** @param {TrackRecord | undefined} record From a poll, which may be older than a reply. */
   applyRecord(record) {
-    if (this.#isSending || !record || record.version <= this.#record.version) return;
+    if (this.#isSending || !record?.version || record.version <= this.#record.version) return;
     this.#record = record;
     this.#onChange();
   }

@@ -231,7 +231,9 @@ export class Source {
         : openMicrophone({ deviceId, cancelsEcho }));
       if (openCount !== this.#openCount) return track.stop();
       const isKnown = choice !== ANY_DEVICE && track.label === (label ?? track.label);
-      if (!isChosen && !isKnown) this.setHidden(true);
+      // The host is not told, because another device may be on air with this track.
+      if (!isChosen && !isKnown) this.settings.isHidden = true;
+      this.#followRecord();
       this.#saveSettings({ choice: track.getSettings().deviceId, label: track.label });
       this.#attachMedia(new MediaStream([track]));
     } catch (error) {
