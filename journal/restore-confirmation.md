@@ -16,7 +16,7 @@ restored group [tells the histories apart](bugs/restore-forgets-replaced-publish
 A suspended host gets `Unavailable`, not `Expired`, so it keeps its incarnation and its media. A rollback that one host reveals suspends the whole
 group, because all sessions share the log. A confirmation covers every loss before its time; otherwise each session's first host would ask for
 another. A later loss suspends again even while a confirmation is due: the first version did not, so after a rollback to an unconfirmed state a token
-that had been created in it and revoked since worked, and was not listed. Connections that other sessions already have stay open. `--latest-backup-file` stays, because it is a statement and not a guess.
+that had been created in it and revoked since worked, and was not listed. It also [closes the connections](bugs/suspension-leaves-connections-open.md) of the other sessions. `--latest-backup-file` stays, because it is a statement and not a guess.
 
 **Cost.** The show cannot be controlled until an administrator acts. A false confirmation brings the old wrong answers back, and also those that the
 assumed processes had prevented. A rollback of all disks that no running host witnesses is still a restart to the replicas.

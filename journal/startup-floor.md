@@ -77,3 +77,17 @@ A leader that returns may have appended entries with the log IDs of others that 
 not, on 12 seeds each. No virtual machine was run. Not detected, because the inputs equal those of a short pause or a first contact: a loss of under
 500 ms; a snapshot under 10 s old whose clock is advanced; and survivors that have not heard from that process before the snapshot or since their own start.
 A returning leader whose term is still current can also give one entry to a lagging follower before the first reply stops it.
+
+## What no protocol can detect
+
+Each case below has a second history without a loss, in which every running process gets the same inputs and must serve.
+
+| Case | The other history | What would refuse both |
+|---|---|---|
+| A snapshot with memory that loses under 500 ms, or under 10 s with an advanced clock | The leader fails at the moment of the snapshot, and this replica is delayed for that time | A floor after each short stall, which beside a dead leader means `trust-disk` at most failovers on a loaded machine; or commits that wait for all replicas |
+| The same, when no survivor has heard from the process | A first contact after any delay | The same |
+| A leader returns to a snapshot, and one append reaches a lagging follower before the first reply | The append was queued on a slow link | A round trip before each append, which doubles the time of each commit |
+| The three first members of five return from images, and the other two are unreachable | The group of three loses power and returns | `trust-disk` after each power loss |
+| A restore, while the old majority runs behind a partition | The partition alone, in which that majority must serve | A lease from outside the group, which makes that machine a single point of failure |
+
+The threshold of 500 ms could be lower, but any value leaves the losses below it. A hypervisor's generation ID would reveal a snapshot; no virtual machine was available to try it.

@@ -31,6 +31,6 @@ An image that no message reaches has the inputs of a restart, so that case is fo
 | No restore, only the rollback, with a running host | The same after 0.3 s, also with two changes |
 
 So a host does not stop an image. It reveals a rollback, as for any group, and until it connects the image has the inputs of a restart. Holding all requests for a host's
-longest retry interval after each start of a group would close that window when a host runs; it was not built. Tests: `crates/cli/tests/api/replica_image.rs`.
+longest retry interval after each start of a group closes that window when a host runs; [it was built later](image-accepts-revoked-token.md). Tests: `crates/cli/tests/api/replica_image.rs`.
 
 **Tests.** `a_group_stops_once_its_restore_has_formed_at_the_address_of_a_voter`, `an_image_of_a_group_of_one_stops_when_its_restored_group_connects_to_it`, `a_host_of_a_restored_group_does_not_return_to_the_old_one`.

@@ -159,6 +159,11 @@ async fn wait_for_successor<S: ReplicatedState>(
             && consensus.read_linearizable(|_| ()).await.is_ok()
             && let Some(member) = find_successor()
         {
+            // The address may have served a drill before it became a voter's.
+            transport.refresh_restore_time(&member.address).await;
+            if !is_successor(&member) {
+                continue;
+            }
             return anyhow::anyhow!(
                 "a restore has replaced this group: replica={} belongs to the new one. Start this \
                  replica with the new group file and an empty data directory",

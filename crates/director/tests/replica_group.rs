@@ -650,6 +650,28 @@ async fn a_drill_on_a_retired_machine_does_not_stop_a_replica_that_missed_its_re
     assert_eq!(lagging.read_values().await, [1]);
 }
 
+#[tokio::test]
+async fn an_ended_drill_stops_no_replica_when_its_machine_becomes_a_voter() {
+    let group = Group::create_files(&ValueList(vec![1]));
+    let mut replicas = group.start_replicas().await;
+    let drill = group.start_restored_group("drill", &[3]);
+    drill.read_values().await;
+    // A starting replica connects to each address in its group file.
+    let mut config = group.create_config(1);
+    config.group.replicas.push(group.get_address(3).to_string());
+    drop(replicas.remove(1));
+    let informed = Group::start_with_config::<ValueList>(&config);
+    informed.read_values().await;
+    drop(drill);
+    let added = group.start_replica(3);
+    let (client, address) = (group.create_client(), group.get_address(3).to_string());
+    retry_until_ok(async || client.add_replica(address.clone(), None).await).await;
+    added.write_value(2).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(informed.read_values().await, [1, 2]);
+    assert!(!informed.has_exited());
+}
+
 /// It can fail only where BBR is the system's default.
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -68,6 +68,9 @@ pub struct Incident<Host, Track: Ord> {
     /// Whether frames were lost, and not only absent.
     pub has_loss: bool,
     pub detail: Option<String>,
+    /// For a freeze, that the tracks have had no playable frame since their subscription.
+    #[serde(default)]
+    pub is_initial: bool,
 }
 
 impl<Host, Track: Ord> Incident<Host, Track> {
@@ -83,6 +86,7 @@ impl<Host, Track: Ord> Incident<Host, Track> {
             unreachable_supplier: None,
             has_loss: false,
             detail: None,
+            is_initial: false,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod background_writer;
 mod director_urls;
+mod durable_directory;
 mod http_server;
 mod near_replicas;
 mod permit_pool;
@@ -20,6 +21,7 @@ mod tests;
 
 pub use background_writer::{BackgroundWriter, get_dropped_line_total};
 pub use director_urls::DirectorUrls;
+pub use durable_directory::create_durable_directory;
 pub use http_server::{HttpServer, LocalIp, derive_source, move_to_current_runtime};
 pub use near_replicas::race_probes;
 pub use permit_pool::{Permit, PermitPool};

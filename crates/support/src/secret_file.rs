@@ -66,7 +66,7 @@ fn write_durably(
 ) -> io::Result<()> {
     let absolute_path = std::path::absolute(path)?;
     let directory = absolute_path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    std::fs::create_dir_all(directory)?;
+    crate::create_durable_directory(&mut std::fs::DirBuilder::new(), directory)?;
     // `tempfile` creates files with mode 0600.
     #[cfg(unix)]
     let mut file = NamedTempFile::new_in(directory)?;

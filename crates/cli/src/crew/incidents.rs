@@ -108,8 +108,9 @@ fn format_rows(incident: &IncidentView) -> impl Iterator<Item = [String; 5]> {
 fn format_duration(incident: &IncidentView, host: &AffectedHost) -> String {
     let longest = format!("{:.1} s", host.longest_us as f64 / 1e6);
     match (incident.ended_at_us, host.occurrence_count) {
-        (None, 1) if host.longest_us == 0 => "ongoing".to_owned(),
-        (None, count @ 2..) => format!("{count} times, ongoing"),
+        (_, ..=1) if host.is_ongoing => "ongoing".to_owned(),
+        (_, count) if host.is_ongoing => format!("{count} times, ongoing"),
+        (None, count @ 2..) => format!("{count} times"),
         (Some(end), count @ 2..) => {
             format!("{count} times in {} s", (end.0 - incident.started_at_us.0) / 1_000_000)
         }
@@ -119,6 +120,8 @@ fn format_duration(incident: &IncidentView, host: &AffectedHost) -> String {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]
@@ -129,6 +132,19 @@ mod tests {
         {
             assert_eq!(parse_time(text, &now).unwrap().to_string(), expected);
         }
+    }
+
+    #[test]
+    fn a_freeze_is_ongoing_at_each_host_that_still_lacks_a_track() {
+        let describe_host = |is_ongoing| {
+            json!({"host": "aoi", "tracks": [], "occurrence_count": 1, "longest_us": 3_200_000,
+                "is_ongoing": is_ongoing})
+        };
+        let incident = json!({"kind": "freeze", "started_at_us": 0, "description": "Frozen",
+            "hosts": [describe_host(true), describe_host(false)]});
+        let incident = serde_json::from_value(incident).unwrap();
+        let durations = format_rows(&incident).map(|[_, duration, ..]| duration);
+        assert_eq!(Vec::from_iter(durations), ["ongoing", "3.2 s"]);
     }
 
     #[test]

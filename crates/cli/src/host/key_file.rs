@@ -80,8 +80,9 @@ pub fn create_data_directory() -> anyhow::Result<PathBuf> {
     let mut builder = DirBuilder::new();
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-    (builder.recursive(true).create(&path).and_then(|()| tempfile::tempfile_in(&path)))
-        .with_context(|| format!("cannot write to data_directory={path:?}"))?;
+    (trackmesh_support::create_durable_directory(&mut builder, &path)
+        .and_then(|()| tempfile::tempfile_in(&path)))
+    .with_context(|| format!("cannot write to data_directory={path:?}"))?;
     Ok(path)
 }
 

@@ -1,6 +1,7 @@
 //! The machine of a group of one returns to a disk image, which has a token that was revoked later.
 
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -130,4 +131,14 @@ async fn a_host_of_a_restored_group_of_one_suspends_the_tokens_of_the_image() {
     })
     .await;
     assert!(has_later_host().await);
+}
+
+/// A group of one listens for 1.5 s before it starts, and a host then has 2 s to reveal a rollback.
+#[tokio::test]
+async fn a_group_that_starts_accepts_no_token_before_an_invited_host_could_connect() {
+    let machine = Machine::create_image().await;
+    let started_at = Instant::now();
+    let _image = machine.start_replica("image", "image", 0);
+    machine.run_command("manifest show --token-file=mika.token").await;
+    assert!(started_at.elapsed() >= Duration::from_millis(3400), "{:?}", started_at.elapsed());
 }

@@ -211,7 +211,9 @@ impl HostChannel {
         }
         match member.status {
             // A host that has left closes the connection itself.
-            MemberStatus::Up | MemberStatus::Down | MemberStatus::Left => Ok(session),
+            MemberStatus::Up | MemberStatus::Down | MemberStatus::Left => {
+                session.check_suspension(self.host).map(|()| session)
+            }
             MemberStatus::Expired => Err(session.create_expiry_rejection()),
             MemberStatus::Revoked => Err(Rejection::Removed),
         }

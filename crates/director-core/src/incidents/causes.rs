@@ -1,6 +1,6 @@
 //! Finds the likely cause of a freeze among the faults of the hosts on its path.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_protocol::api::FreezeCause;
 use trackmesh_protocol::incident::IncidentKind::{self, *};
@@ -15,8 +15,12 @@ const EFFECT_DELAY_US: u64 = 500_000;
 const HOST_FAILURES: &[IncidentKind] =
     &[HostDown, HostLeft, HostRestarted, HostStalled, HostOffline];
 
-/// The records other than freezes, by host.
-pub(super) struct FaultIndex<'a>(BTreeMap<&'a str, Vec<&'a IncidentRecord>>);
+pub(super) struct FaultIndex<'a> {
+    /// The records other than freezes, by host.
+    faults: BTreeMap<&'a str, Vec<&'a IncidentRecord>>,
+    /// Each freeze with an unreachable supplier, as its start, its host and that supplier, in order.
+    supplier_losses: Vec<(SessionTimestamp, &'a str, &'a str)>,
+}
 
 impl<'a> FaultIndex<'a> {
     pub fn new(log: &'a IncidentLog) -> Self {
@@ -24,7 +28,36 @@ impl<'a> FaultIndex<'a> {
         for record in log.iter_records().filter(|record| record.incident.kind != Freeze) {
             faults.entry(&record.host).or_default().push(record);
         }
-        Self(faults)
+        let describe_loss = |IncidentRecord { host, incident, .. }: &'a IncidentRecord| {
+            Some((incident.started_at, &**host, incident.unreachable_supplier.as_deref()?))
+        };
+        let mut supplier_losses = Vec::from_iter(log.iter_records().filter_map(describe_loss));
+        supplier_losses.sort_unstable();
+        Self { faults, supplier_losses }
+    }
+
+    /// Returns false for a wait for the first frame, unless an encoder had stopped. Sources that have
+    /// not started yet are normal before a show.
+    pub fn is_incident(&self, record: &IncidentRecord) -> bool {
+        !record.incident.is_initial || self.find_cause(record).0 == FreezeCause::EncoderStopped
+    }
+
+    /// Lists the suppliers that only `subscriber` lost from `start` to `end`.
+    fn list_own_losses(
+        &self,
+        subscriber: &str,
+        start: SessionTimestamp,
+        end: SessionTimestamp,
+    ) -> BTreeSet<&str> {
+        let losses =
+            &self.supplier_losses[self.supplier_losses.partition_point(|it| it.0 < start)..];
+        let losses = losses.iter().take_while(|(started_at, ..)| *started_at <= end);
+        let own = losses.clone().filter(|(_, host, _)| *host == subscriber);
+        let mut suppliers = BTreeSet::from_iter(own.map(|(.., supplier)| *supplier));
+        for (.., supplier) in losses.filter(|(_, host, _)| *host != subscriber) {
+            suppliers.remove(supplier);
+        }
+        suppliers
     }
 
     /// Returns the cause with the host at fault. A cause precedes those that it can bring about.
@@ -33,7 +66,7 @@ impl<'a> FaultIndex<'a> {
         let start = SessionTimestamp(freeze.started_at.0.saturating_sub(EFFECT_DELAY_US));
         let end = SessionTimestamp(freeze.started_at.0.saturating_add(DETECTION_DELAY_US));
         let had_fault = |host: &str, kinds: &[IncidentKind]| {
-            let mut faults = self.0.get(host).into_iter().flatten().map(|it| &it.incident);
+            let mut faults = self.faults.get(host).into_iter().flatten().map(|it| &it.incident);
             faults.any(|fault| {
                 kinds.contains(&fault.kind)
                     && fault.overlaps(start, end)
@@ -46,8 +79,16 @@ impl<'a> FaultIndex<'a> {
         let publisher = freeze.tracks.first().and_then(|track| Some(track.split_once('/')?.0));
         let suppliers = || freeze.suppliers.iter().map(String::as_str);
         let select_subscriber = |kinds| had_fault(subscriber, kinds).then_some(subscriber);
+        // A cut that is too short for a fault of its own shows as the loss of several healthy suppliers.
+        let was_cut_off = freeze.unreachable_supplier.as_deref().is_some_and(|supplier| {
+            let loss_end = SessionTimestamp(freeze.started_at.0.saturating_add(EFFECT_DELAY_US));
+            let mut lost = self.list_own_losses(subscriber, start, loss_end);
+            lost.retain(|host| !had_fault(host, HOST_FAILURES));
+            lost.len() > 1 && lost.contains(supplier)
+        });
         let candidates = [
             (FreezeCause::SubscriberFailed, select_subscriber(HOST_FAILURES)),
+            (FreezeCause::SubscriberFailed, was_cut_off.then_some(subscriber)),
             (FreezeCause::PublisherFailed, publisher.filter(|host| has_failed(host))),
             (
                 FreezeCause::EncoderStopped,

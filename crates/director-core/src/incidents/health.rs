@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trackmesh_protocol::api::{HealthLevel, SessionHealth};
+use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::incident::IncidentKind;
 use trackmesh_protocol::plan::DegradationState;
 use trackmesh_protocol::time::SessionTimestamp;
 
+use super::causes::FaultIndex;
 use super::describe_kind;
-use crate::{MemberStatus, Session, SilentHostCounts};
+use crate::{IncidentRecord, MemberStatus, Session, SilentHostCounts};
 
 const RECENT_PERIOD_US: u64 = 300_000_000;
 const MAX_LISTED_HOSTS: usize = 3;
@@ -36,12 +38,20 @@ pub fn assess_health(
                 hosts_down += 1;
                 describe_kind(IncidentKind::HostDown)
             }
+            Some(MemberStatus::Left) if has_subscriber_up(session, *id) => {
+                let key = (HealthLevel::Warning, None, describe_kind(IncidentKind::HostLeft));
+                problems.entry(key).or_default().insert(&host.name);
+                continue;
+            }
             _ => continue,
         };
         problems.entry((HealthLevel::Critical, None, title)).or_default().insert(&host.name);
     }
     collect_plan_problems(session, &mut problems);
-    collect_incident_problems(session, now, &up_hosts, &mut problems);
+    let faults = FaultIndex::new(&session.incidents);
+    let records = session.incidents.iter_records().filter(|record| faults.is_incident(record));
+    let records = Vec::from_iter(records.filter(|it| it.incident.kind != IncidentKind::Recording));
+    collect_incident_problems(&records, now, &up_hosts, &mut problems);
 
     let silent_host_count = up_hosts.len().min(*silent_counts.get(&session.id).unwrap_or(&0));
     let mut descriptions = Vec::new();
@@ -60,16 +70,22 @@ pub fn assess_health(
     let worst_problems = problems.iter().filter(|((other, ..), _)| *other == level);
     let affected_hosts = BTreeSet::from_iter(worst_problems.flat_map(|(_, hosts)| hosts));
     descriptions.extend(problems.iter().map(|((.., title), hosts)| describe_problem(title, hosts)));
-    let incidents = session.incidents.iter_records().map(|record| &record.incident);
-    let faults = incidents.filter(|incident| incident.kind != IncidentKind::Recording);
     SessionHealth {
         level,
         problems: descriptions,
         hosts_up: up_hosts.len() - silent_host_count,
         hosts_down: hosts_down + silent_host_count,
         affected_host_count: affected_hosts.len().max(silent_host_count),
-        last_incident_at_us: faults.map(|incident| incident.started_at).max(),
+        last_incident_at_us: records.iter().map(|record| record.incident.started_at).max(),
     }
+}
+
+fn has_subscriber_up(session: &Session, publisher: HostId) -> bool {
+    let tracks = session.manifest.tracks.values().filter(|track| track.publisher == publisher);
+    tracks.flat_map(|track| track.subscriptions.keys()).any(|host| {
+        session.is_in_show(*host)
+            && session.members.get(host).is_some_and(|member| member.status == MemberStatus::Up)
+    })
 }
 
 fn collect_plan_problems<'a>(session: &'a Session, problems: &mut Problems<'a>) {
@@ -90,14 +106,14 @@ fn collect_plan_problems<'a>(session: &'a Session, problems: &mut Problems<'a>) 
 }
 
 fn collect_incident_problems<'a>(
-    session: &'a Session,
+    records: &[&'a IncidentRecord],
     now: SessionTimestamp,
     up_hosts: &BTreeSet<&str>,
     problems: &mut Problems<'a>,
 ) {
     use IncidentKind::*;
     let since = SessionTimestamp(now.0.saturating_sub(RECENT_PERIOD_US));
-    for record in session.incidents.iter_records().filter(|_| !up_hosts.is_empty()) {
+    for record in records.iter().filter(|_| !up_hosts.is_empty()) {
         let (kind, incident) = (record.incident.kind, &record.incident);
         let lasts = incident.ended_at.is_none() && up_hosts.contains(&*record.host);
         // An encoder that stopped is critical through the freezes of its subscribers, if it has any.

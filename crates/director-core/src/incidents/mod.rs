@@ -6,6 +6,7 @@ mod recordings;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use trackmesh_protocol::api::{
@@ -30,13 +31,14 @@ pub fn list_incidents(session: &Session, query: &IncidentQuery) -> IncidentList 
     let faults = FaultIndex::new(&session.incidents);
     let since = SessionTimestamp(query.since_us.unwrap_or(0));
     let until = SessionTimestamp(query.until_us.unwrap_or(u64::MAX));
-    let records = session.incidents.iter_records();
+    let records = session.incidents.iter_records().filter(|record| faults.is_incident(record));
+    let records = records.map(|record| end_at_outage(session, record));
     let mut records = Vec::from_iter(records.filter(|it| it.incident.overlaps(since, until)));
     records.sort_by_key(|record| record.incident.started_at);
     let folded_host = query.host.as_deref().map(fold_name);
     let (mut incidents, mut latest_indexes) = (Vec::<IncidentView>::new(), BTreeMap::new());
     for record in records {
-        let view = describe_record(record, &faults);
+        let view = describe_record(&record, &faults);
         let is_selected =
             |host: &String| folded_host.as_ref().is_none_or(|it| fold_name(host) == *it);
         if !is_selected(&record.host) && !view.cause_host.as_ref().is_some_and(is_selected) {
@@ -61,6 +63,18 @@ pub fn list_incidents(session: &Session, query: &IncidentQuery) -> IncidentList 
     }
 }
 
+/// Ends what a host that is down has reported, because it cannot do so. Its return may reopen it.
+fn end_at_outage<'a>(session: &Session, record: &'a IncidentRecord) -> Cow<'a, IncidentRecord> {
+    let mut record = Cow::Borrowed(record);
+    if record.incident.ended_at.is_none()
+        && !record.incident.kind.is_derived()
+        && let Some(down_at) = session.incidents.find_outage_start(&record.host)
+    {
+        record.to_mut().end_occurrence(down_at);
+    }
+    record
+}
+
 fn merge_views(group: &mut IncidentView, view: IncidentView) {
     group.ended_at_us = group.ended_at_us.zip(view.ended_at_us).map(|(old, new)| old.max(new));
     for added in view.hosts {
@@ -72,6 +86,7 @@ fn merge_views(group: &mut IncidentView, view: IncidentView) {
                 host.tracks.dedup();
                 host.occurrence_count = host.occurrence_count.max(added.occurrence_count);
                 host.longest_us = host.longest_us.max(added.longest_us);
+                host.is_ongoing |= added.is_ongoing;
             }
             Err(index) => group.hosts.insert(index, added),
         }
@@ -94,6 +109,7 @@ fn describe_record(record: &IncidentRecord, faults: &FaultIndex) -> IncidentView
             tracks: incident.tracks.iter().cloned().collect(),
             occurrence_count: incident.occurrence_count,
             longest_us: incident.longest_us,
+            is_ongoing: incident.ended_at.is_none(),
         }],
         cause: cause.map(|(cause, _)| cause),
         cause_host: cause.and_then(|(_, host)| host).map(str::to_owned),

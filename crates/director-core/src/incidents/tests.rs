@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use trackmesh_protocol::api::HealthLevel;
+use trackmesh_protocol::api::{HealthLevel, RecordingState};
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::{DirectorMessage, HostReport};
 use trackmesh_protocol::ids::{HostId, Incarnation, TrackId};
@@ -166,6 +166,112 @@ fn health_follows_hosts_and_freezes() {
     assert_eq!(list_all(&replica).last().unwrap().kind, IncidentKind::HostRestarted);
     replica.timestamp.0 += 301 * SECOND_US;
     assert_eq!(get_health(&replica), (HealthLevel::Ok, vec![]));
+}
+
+#[test]
+fn a_subscriber_that_alone_loses_several_suppliers_is_the_cause() {
+    for (has_other_victim, expected_hosts) in [(false, &["h2"][..]), (true, &["h0", "h1"])] {
+        let mut replica = start_session(4);
+        let create_loss = |index| Incident {
+            tracks: [TrackId(2 * index)].into(),
+            suppliers: vec![HostId(index)],
+            unreachable_supplier: Some(HostId(index)),
+            ..create_freeze()
+        };
+        (0..2).for_each(|index| save_incident(&mut replica, 2, create_loss(index)));
+        if has_other_victim {
+            save_incident(&mut replica, 3, create_loss(0));
+        }
+        let hosts = list_all(&replica).into_iter().map(|it| it.cause_host.unwrap());
+        assert_eq!(Vec::from_iter(hosts), expected_hosts);
+    }
+}
+
+#[test]
+fn a_wait_for_the_first_frame_is_a_freeze_only_if_the_encoder_had_stopped() {
+    let mut replica = start_session(3);
+    save_incident(
+        &mut replica,
+        2,
+        Incident { is_initial: true, ended_at: None, ..create_freeze() },
+    );
+    assert_eq!((get_health(&replica), list_all(&replica)), ((HealthLevel::Ok, vec![]), vec![]));
+    save_incident(&mut replica, 0, create_incident(IncidentKind::EncoderStopped));
+    assert_eq!(get_health(&replica), (HealthLevel::Critical, vec!["Frozen: h2".into()]));
+    assert!(list_all(&replica)[0].hosts[0].is_ongoing);
+}
+
+#[test]
+fn shedding_outlasts_a_restart_of_the_subscriber_but_not_its_removal() {
+    let mut replica = start_session(3);
+    set_shed_hosts(&mut replica, &[2]);
+    replica.connect_host(&create_join(2, 1)).unwrap();
+    let shed = &list_all(&replica)[0];
+    assert_eq!((shed.kind, shed.ended_at_us), (IncidentKind::Shed, None));
+    replica.change_manifest(json!([{"op": "remove_host", "host": "h2"}]));
+    assert_eq!(list_all(&replica)[0].ended_at_us, Some(replica.timestamp));
+}
+
+#[test]
+fn the_longest_occurrence_of_an_outage_need_not_be_the_first() {
+    let mut replica = start_session(2);
+    for duration_s in [2, 9, 3] {
+        set_status(&mut replica, 1, MemberStatus::Down);
+        replica.timestamp.0 += duration_s * SECOND_US;
+        set_status(&mut replica, 1, MemberStatus::Up);
+        replica.timestamp.0 += SECOND_US;
+    }
+    let host = &list_all(&replica)[0].hosts[0];
+    assert_eq!((host.occurrence_count, host.longest_us), (3, 9 * SECOND_US));
+}
+
+fn start_recording() -> Replica {
+    let mut replica = start_session(3);
+    replica.change_manifest(json!([{"op": "start_recording", "host": "h1"}]));
+    let recording = create_incident(IncidentKind::Recording);
+    let detail = Some("show_take-1".to_owned());
+    save_incident(&mut replica, 1, Incident { ended_at: None, detail, ..recording });
+    replica
+}
+
+fn get_recording(replica: &Replica, silent_count: usize) -> (RecordingState, Option<String>) {
+    let mut list = list_recordings(replica.get_session(), &[(SESSION_ID, silent_count)].into());
+    let status = list.recordings.remove(1).status;
+    (status.state, status.directory)
+}
+
+#[test]
+fn no_eviction_changes_the_state_of_a_recording() {
+    let mut replica = start_recording();
+    for _ in 0..2200 {
+        save_incident(&mut replica, 1, Incident { ended_at: None, ..create_freeze() });
+    }
+    assert!(replica.get_session().incidents.evicted_through.is_some());
+    assert_eq!(get_recording(&replica, 0), (RecordingState::Recording, Some("show_take-1".into())));
+}
+
+#[test]
+fn a_recording_ends_when_its_host_fails() {
+    let mut replica = start_recording();
+    assert_eq!(get_recording(&replica, 3), (RecordingState::Waiting, None));
+    let failed_at = replica.timestamp;
+    set_status(&mut replica, 1, MemberStatus::Down);
+    replica.timestamp.0 += 60 * SECOND_US;
+    assert_eq!(list_all(&replica)[0].ended_at_us, Some(failed_at));
+    replica.connect_host(&create_join(1, 1)).unwrap();
+    assert_eq!(list_all(&replica)[0].ended_at_us, Some(failed_at));
+    assert_eq!(get_recording(&replica, 0), (RecordingState::Waiting, None));
+}
+
+#[test]
+fn health_names_a_publisher_that_has_left_its_subscribers() {
+    let mut replica = start_session(3);
+    for (index, expected) in [(2, vec![]), (0, vec!["Left: h0".to_owned()])] {
+        let (host, change) = (HostId(index), MemberChange::Left(Default::default()));
+        let updates = vec![MemberUpdate { host, incarnation: Incarnation(1), change }];
+        replica.apply_action(Action::UpdateMembers { session: SESSION_ID, updates }).unwrap();
+        assert_eq!(get_health(&replica).1, expected);
+    }
 }
 
 #[test]

@@ -14,6 +14,7 @@ use trackmesh_protocol::plan::{DegradationCause, DegradationState};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::{MemberStatus, Quirk, Session};
+use crate::RulesVersion;
 
 /// Entries plus the names in them.
 const MAX_WEIGHT: usize = 8192;
@@ -33,11 +34,35 @@ pub struct IncidentRecord {
     report_id: Option<u64>,
     pub shed_cause: Option<DegradationCause>,
     pub incident: Incident<String, String>,
+    /// When the latest occurrence of a derived incident began, if it is not the first.
+    #[serde(default)]
+    recurred_at: Option<SessionTimestamp>,
 }
 
 impl IncidentRecord {
     fn new(host: &str, incident: Incident<String, String>) -> Self {
-        Self { host: host.to_owned(), report_id: None, shed_cause: None, incident }
+        Self {
+            host: host.to_owned(),
+            report_id: None,
+            shed_cause: None,
+            incident,
+            recurred_at: None,
+        }
+    }
+
+    pub(crate) fn end_occurrence(&mut self, now: SessionTimestamp) {
+        let incident = &mut self.incident;
+        incident.ended_at = Some(now.max(incident.started_at));
+        if incident.occurrence_count == 1 {
+            incident.longest_us = now.0.saturating_sub(incident.started_at.0);
+        } else if let Some(recurred_at) = self.recurred_at {
+            incident.longest_us = incident.longest_us.max(now.0.saturating_sub(recurred_at.0));
+        }
+    }
+
+    fn is_open_recording(&self) -> bool {
+        self.incident.ended_at.is_none()
+            && matches!(self.incident.kind, IncidentKind::Recording | IncidentKind::RecordingFailed)
     }
 
     fn compute_weight(&self) -> usize {
@@ -67,8 +92,17 @@ impl IncidentLog {
         saved.map_or(0, |(_, sequence)| *sequence)
     }
 
+    /// Returns since when `host` has been down, if it is.
+    pub fn find_outage_start(&self, host: &str) -> Option<SessionTimestamp> {
+        let record = self.records.iter().rfind(|record| {
+            record.incident.kind == IncidentKind::HostDown && record.host == host
+        })?;
+        let start = record.recurred_at.unwrap_or(record.incident.started_at);
+        record.incident.ended_at.is_none().then_some(start)
+    }
+
     /// Starts an incident, or continues an equal one that lasts or has just ended.
-    fn open_record(&mut self, record: IncidentRecord) {
+    fn open_record(&mut self, record: IncidentRecord, rules_version: RulesVersion) {
         let (now, kind) = (record.incident.started_at, record.incident.kind);
         let since = SessionTimestamp(now.0.saturating_sub(RECURRENCE_WINDOW_US));
         let previous = self.records.iter_mut().rfind(|other| {
@@ -77,8 +111,11 @@ impl IncidentLog {
                 && other.incident.overlaps(since, now)
         });
         let Some(previous) = previous else { return self.records.push(Arc::new(record)) };
-        let incident = &mut Arc::make_mut(previous).incident;
+        let IncidentRecord { incident, recurred_at, .. } = Arc::make_mut(previous);
         let has_recurred = incident.ended_at.take().is_some();
+        if has_recurred && !rules_version.has_quirk(Quirk::ImpreciseIncidents) {
+            *recurred_at = Some(now);
+        }
         incident.occurrence_count = incident.occurrence_count.saturating_add(has_recurred.into());
         incident.tracks.extend(record.incident.tracks);
     }
@@ -86,24 +123,28 @@ impl IncidentLog {
     fn end_records(&mut self, now: SessionTimestamp, predicate: impl Fn(&IncidentRecord) -> bool) {
         let open_records = self.records.iter_mut().filter(|it| it.incident.ended_at.is_none());
         for record in open_records.filter(|record| predicate(record)) {
-            let incident = &mut Arc::make_mut(record).incident;
-            incident.ended_at = Some(now.max(incident.started_at));
-            if incident.occurrence_count == 1 {
-                incident.longest_us = now.0.saturating_sub(incident.started_at.0);
-            }
+            Arc::make_mut(record).end_occurrence(now);
         }
     }
 
     /// Evicts the oldest records of the host that has the most, so that a host with a bad
-    /// connection does not erase the incidents of the others.
-    fn evict_records(&mut self, now: SessionTimestamp) {
+    /// connection does not erase the incidents of the others. Keeps each host's open recording
+    /// records, which are the state of its recording.
+    fn evict_records(&mut self, now: SessionTimestamp, rules_version: RulesVersion) {
         let mut total_weight: usize = self.iter_records().map(|it| it.compute_weight()).sum();
         if total_weight <= MAX_WEIGHT {
             return;
         }
         // By host, its weight, and its records in reverse order of eviction.
         let mut hosts = BTreeMap::<&str, (usize, Vec<usize>)>::new();
+        let mut kept_recordings = BTreeSet::new();
         for (index, record) in self.records.iter().enumerate().rev() {
+            if record.is_open_recording()
+                && !rules_version.has_quirk(Quirk::ImpreciseIncidents)
+                && kept_recordings.insert((&record.host, record.incident.kind))
+            {
+                continue;
+            }
             let (weight, indexes) = hosts.entry(&record.host).or_default();
             *weight += record.compute_weight();
             indexes.push(index);
@@ -191,6 +232,7 @@ impl Session {
                 .and_then(|id| self.find_host_name(id)),
             has_loss: incident.has_loss,
             detail: incident.detail.clone(),
+            is_initial: incident.is_initial,
         }
     }
 
@@ -202,16 +244,20 @@ impl Session {
         if !Arc::ptr_eq(&self.members, &previous.members) {
             self.log_member_changes(previous);
         }
-        if !Arc::ptr_eq(&self.plan, &previous.plan) && !self.iter_shed().eq(previous.iter_shed()) {
+        let may_have_changed = !Arc::ptr_eq(&self.plan, &previous.plan)
+            || !(self.has_quirk(Quirk::ImpreciseIncidents)
+                || Arc::ptr_eq(&self.manifest, &previous.manifest));
+        if may_have_changed && !self.iter_shed().eq(previous.iter_shed()) {
             self.log_shed_subscriptions();
         }
         if !Arc::ptr_eq(&self.incidents, &previous.incidents) {
-            Arc::make_mut(&mut self.incidents).evict_records(self.updated_at);
+            Arc::make_mut(&mut self.incidents).evict_records(self.updated_at, self.rules_version);
         }
     }
 
     fn log_member_changes(&mut self, previous: &Self) {
-        let now = self.updated_at;
+        let (now, rules_version) = (self.updated_at, self.rules_version);
+        let is_precise = !rules_version.has_quirk(Quirk::ImpreciseIncidents);
         for (id, old) in previous.members.iter() {
             let new = self.members.get(id).map(|it| (it.peer.incarnation, it.status));
             if new == Some((old.peer.incarnation, old.status)) {
@@ -225,8 +271,16 @@ impl Session {
             let continues = new.is_some_and(|(incarnation, status)| {
                 incarnation == old.peer.incarnation && status.is_joined()
             });
-            log.end_records(now, |IncidentRecord { host, incident, .. }| {
-                *host == name && (!continues || incident.kind == IncidentKind::HostDown)
+            // What a process reported has ended with it, and not when its successor joins.
+            if let Some(down_at) = log.find_outage_start(&name).filter(|_| is_precise && !continues)
+            {
+                log.end_records(down_at, |it| it.host == name && !it.incident.kind.is_derived());
+            }
+            log.end_records(now, |IncidentRecord { host, incident, .. }| match incident.kind {
+                _ if *host != name => false,
+                IncidentKind::HostDown => true,
+                IncidentKind::Shed if is_precise => false,
+                _ => !continues,
             });
             let kind = match new.map(|(_, status)| status) {
                 Some(MemberStatus::Down) => IncidentKind::HostDown,
@@ -240,7 +294,7 @@ impl Session {
                     continue;
                 }
             };
-            log.open_record(IncidentRecord::new(&name, Incident::new(kind, now)));
+            log.open_record(IncidentRecord::new(&name, Incident::new(kind, now)), rules_version);
             log.end_records(now, |record| record.incident.kind == IncidentKind::HostRestarted);
         }
     }
@@ -269,7 +323,10 @@ impl Session {
         for ((host, cause), tracks) in shed_tracks {
             let incident = Incident { tracks, ..Incident::new(IncidentKind::Shed, now) };
             let record = IncidentRecord::new(&host, incident);
-            log.open_record(IncidentRecord { shed_cause: Some(cause), ..record });
+            log.open_record(
+                IncidentRecord { shed_cause: Some(cause), ..record },
+                self.rules_version,
+            );
         }
     }
 }

@@ -133,6 +133,9 @@ pub(super) struct StoredInvitation {
     /// For a monitor, the stored token that invited it.
     #[serde(default)]
     pub issuer: Option<SecretHash>,
+    /// Whether it awaits the confirmation of a restore, for the connections that it has opened.
+    #[serde(default)]
+    pub is_suspended: bool,
 }
 
 impl Session {
@@ -219,6 +222,7 @@ impl Session {
             bound_to: None,
             other_release: None,
             issuer: None,
+            is_suspended: false,
         };
         if Arc::make_mut(&mut self.invitations).insert(host, invitation).is_some() {
             self.announce_revocation();

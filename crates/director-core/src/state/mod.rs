@@ -228,6 +228,7 @@ impl DirectorState {
                 }),
             Action::StartGroup { start_id, signer } => {
                 self.start_group(command.rules_version, *start_id, *signer);
+                self.record_group_start(command.rules_version);
                 Ok((Response::Done, None))
             }
             Action::StartEpoch { session, host, checkpoint, has_conflicting_update } => {

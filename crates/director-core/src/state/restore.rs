@@ -22,6 +22,9 @@ pub(super) struct Suspension {
     hashes: Option<OrdSet<SecretHash>>,
     /// The latest suspension or confirmation, which covers each loss before this time.
     changed_at: SessionTimestamp,
+    /// The latest start of the group, which may have followed a rollback of every disk.
+    #[serde(default)]
+    group_started_at: SessionTimestamp,
 }
 
 impl DirectorState {
@@ -71,9 +74,33 @@ impl DirectorState {
 
     fn set_suspended_hashes(&mut self, hashes: Option<OrdSet<SecretHash>>) {
         for id in Vec::from_iter(self.sessions.keys().copied()) {
-            Arc::make_mut(&mut self.sessions[&id]).is_restore_unconfirmed = hashes.is_some();
+            let session = Arc::make_mut(&mut self.sessions[&id]);
+            session.is_restore_unconfirmed = hashes.is_some();
+            let invitations = Arc::make_mut(&mut session.invitations);
+            for host in Vec::from_iter(invitations.keys().copied()) {
+                invitations.entry(host).and_modify(|it| it.is_suspended = hashes.is_some());
+            }
         }
-        self.suspension = Suspension { hashes, changed_at: self.clock_floor };
+        self.suspension = Suspension { hashes, changed_at: self.clock_floor, ..self.suspension };
+    }
+
+    /// Changes with each suspension and confirmation, which concern every session.
+    pub fn get_suspension_status(&self) -> (bool, SessionTimestamp) {
+        (self.is_restore_unconfirmed(), self.suspension.changed_at)
+    }
+
+    pub(super) fn record_group_start(&mut self, rules_version: RulesVersion) {
+        if !rules_version.has_quirk(Quirk::UnrecordedGroupStart) {
+            self.suspension.group_started_at = self.clock_floor;
+        }
+    }
+
+    /// Returns the time of the latest start of the group, if a host could still reveal that it has
+    /// lost the revocation of a token.
+    pub fn find_unchecked_start(&self) -> Option<SessionTimestamp> {
+        let has_invitation = self.sessions.values().any(|session| !session.invitations.is_empty());
+        let has_valid_token = self.tokens.keys().any(|hash| !self.is_suspended(hash));
+        (has_invitation && has_valid_token).then_some(self.suspension.group_started_at)
     }
 
     /// Lists the sessions with a host that could reveal the loss of an update.
@@ -146,6 +173,13 @@ impl DirectorState {
 }
 
 impl Session {
+    /// Fails while `host` must wait for the confirmation, also on a connection that it already has.
+    pub(crate) fn check_suspension(&self, host: HostId) -> Result<(), Rejection> {
+        let is_suspended = self.is_restore_unconfirmed
+            && self.invitations.get(&host).is_some_and(|invitation| invitation.is_suspended);
+        if is_suspended { Err(create_suspension_rejection()) } else { Ok(()) }
+    }
+
     /// Sends all hosts an empty update, so that each can reveal a rollback to an earlier state.
     pub(super) fn announce_revocation(&mut self) {
         if !self.has_quirk(Quirk::UnwitnessedRevocations) {

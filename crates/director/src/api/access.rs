@@ -52,8 +52,8 @@ impl Caller {
                 CrewToken { name: ADMINISTRATOR_TOKEN_NAME.into(), role: Role::Administrator };
             return Ok(Self { token, secret, stored_hash: None, is_state_current: false });
         }
-        // A restored group suspends its tokens when it starts.
-        api.driver.wait_until_started().await?;
+        // A restored group suspends its tokens when it starts, and a rolled-back one soon after.
+        api.driver.wait_for_rollback_check().await?;
         // The local state may lack a revocation. That is harmless for a write, whose token the
         // state machine checks again.
         let find_token = |state: &DirectorState| {

@@ -35,5 +35,7 @@ pub(super) async fn list_recordings(
     State(api): State<ApiState>,
     access: SessionAccess,
 ) -> Result<Json<RecordingList>, Problem> {
-    Ok(Json(trackmesh_director_core::list_recordings(&*access.read_session(&api).await?)))
+    let session = access.read_session(&api).await?;
+    let silent_counts = api.driver.fetch_silent_host_counts().await?;
+    Ok(Json(trackmesh_director_core::list_recordings(&session, &silent_counts)))
 }

@@ -19,9 +19,9 @@ const FORMER_LEADER_TIMEOUT: Duration = Duration::from_millis(50);
 impl<S: ReplicatedState> Consensus<S> {
     /// Commits `command` at most once. On success the local state has applied it.
     pub async fn propose(&self, command: &S::Command) -> Result<S::Response, ConsensusError> {
-        let command = EncodedCommand::new(command);
+        let (queue_id, command) = (S::get_queue_id(command), EncodedCommand::new(command));
         let deadline = compute_commit_deadline(&command);
-        let (log_id, response) = self.send_proposal(command, deadline).await?;
+        let (log_id, response) = self.send_proposal(command, queue_id, deadline).await?;
         self.wait_until_applied(log_id, deadline)
             .await
             .map_err(ConsensusError::from_interruption)?;
@@ -33,19 +33,20 @@ impl<S: ReplicatedState> Consensus<S> {
         &self,
         command: &S::Command,
     ) -> Result<S::Response, ConsensusError> {
-        let command = EncodedCommand::new(command);
+        let (queue_id, command) = (S::get_queue_id(command), EncodedCommand::new(command));
         let deadline = compute_commit_deadline(&command);
-        Ok(self.send_proposal(command, deadline).await?.1)
+        Ok(self.send_proposal(command, queue_id, deadline).await?.1)
     }
 
     /// Returns the log ID and the response.
     async fn send_proposal(
         &self,
         command: EncodedCommand,
+        queue_id: u64,
         deadline: Instant,
     ) -> Result<(LogId, S::Response), ConsensusError> {
         self.inner.placement.lock().record_command();
-        let request = LeaderRequest::Propose(command);
+        let request = LeaderRequest::Propose { command, queue_id };
         let (log_id, response): (LogId, Bytes) = self.execute_on_leader(request, deadline).await?;
         Ok((log_id, decode_reply(Ok(response))?))
     }
@@ -56,9 +57,11 @@ impl<S: ReplicatedState> Consensus<S> {
         term: u64,
         command: &S::Command,
     ) -> Result<S::Response, ConsensusError> {
-        let command = EncodedCommand::new(command);
-        let commit =
-            timeout_at(compute_commit_deadline(&command), self.commit_command(term, command));
+        let (queue_id, command) = (S::get_queue_id(command), EncodedCommand::new(command));
+        let commit = timeout_at(
+            compute_commit_deadline(&command),
+            self.commit_command(term, command, queue_id),
+        );
         let (_, response) = commit.await.map_err(|_| create_timeout_error())??;
         decode_reply(Ok(response))
     }

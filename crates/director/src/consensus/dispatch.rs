@@ -9,8 +9,7 @@ use openraft::errors::ClientWriteError;
 use openraft::impls::ProgressResponder;
 use openraft::type_config::alias::LeaderIdOf;
 use openraft::{LinearizerOption, ReadPolicy};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
-use tokio::time::timeout;
+use tokio::sync::oneshot;
 
 use super::floor::StorageReport;
 use super::raft_network::AppendRejection;
@@ -23,11 +22,6 @@ use super::types::{
 
 /// The stored form of a change within the request limits has up to about 40 MB.
 const MAX_COMMAND_BYTES: usize = 64 << 20;
-/// Bounds the commands that a leader has appended and not yet applied.
-pub(super) const MAX_BACKLOG_BYTES: usize = 16 << 20;
-/// What a shorter command counts as, which limits the backlog to 4,096 entries.
-const MIN_BACKLOG_ENTRY_BYTES: usize = 4 << 10;
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 /// A read takes up to two round trips, which can exceed openraft's default, the leader's lease.
 const READ_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -129,8 +123,8 @@ impl<S: ReplicatedState> Consensus<S> {
             )));
         }
         match request {
-            LeaderRequest::Propose(command) => {
-                encode_reply(&self.commit_command(leadership.term, command).await?)
+            LeaderRequest::Propose { command, queue_id } => {
+                encode_reply(&self.commit_command(leadership.term, command, queue_id).await?)
             }
             LeaderRequest::GetReadIndex => {
                 let linearizer = raft.get_read_linearizer(self.create_read_option()).await;
@@ -170,6 +164,7 @@ impl<S: ReplicatedState> Consensus<S> {
         &self,
         term: u64,
         command: EncodedCommand,
+        queue_id: u64,
     ) -> Result<(LogId, Bytes), ConsensusError> {
         if command.0.len() > MAX_COMMAND_BYTES {
             let cause = format!("the {command} exceeds the limit of {MAX_COMMAND_BYTES} bytes");
@@ -180,10 +175,10 @@ impl<S: ReplicatedState> Consensus<S> {
         let (is_large, is_slow_to_send) = (command.is_large(), command.is_slow_to_send());
         let _guard =
             OptionFuture::from(is_large.then(|| self.inner.large_command_lock.lock())).await;
+        let backlog_permit = self.inner.backlog.reserve_room(queue_id, command.0.len()).await?;
         // A committed entry that cannot be decoded would stop every replica.
         let preparation = self.inner.state_machine.prepare_command(command.clone()).await;
         preparation.map_err(ConsensusError::from_rejection)?;
-        let backlog_permit = self.reserve_backlog(&command).await?;
         let (responder, completion) = ProgressResponder::complete_only();
         let leader_id = LeaderIdOf::<TypeConfig> { term, node_id: self.replica_id() };
         self.wait_for_lease().await;
@@ -213,22 +208,6 @@ impl<S: ReplicatedState> Consensus<S> {
             Some(Err(error)) => Err(ConsensusError::from_interruption(error)),
             None => Err(ConsensusError::from_interruption("the leader stopped")),
         }
-    }
-
-    /// Waits for room in the backlog. A large command takes at most half, so that others can follow it.
-    async fn reserve_backlog(
-        &self,
-        command: &EncodedCommand,
-    ) -> Result<OwnedSemaphorePermit, ConsensusError> {
-        let byte_count = command.0.len().clamp(MIN_BACKLOG_ENTRY_BYTES, MAX_BACKLOG_BYTES / 2);
-        let acquisition = self.inner.backlog_permits.clone().acquire_many_owned(byte_count as u32);
-        timeout(BACKLOG_TIMEOUT, acquisition).await.ok().and_then(Result::ok).ok_or_else(|| {
-            ConsensusError::Unavailable(format!(
-                "the leader, replica={}, has a full backlog of uncommitted changes; check the links \
-                 between the replicas and their disks",
-                self.inner.config.address
-            ))
-        })
     }
 
     pub(super) fn queue_message(

@@ -3,6 +3,7 @@
 //! [`Consensus::open`] loads a replica from its disk, [`Consensus::run`] drives it, and the other
 //! methods of [`Consensus`] read and write the state from any replica.
 
+mod backlog;
 mod byte_stream;
 mod client;
 mod compaction;

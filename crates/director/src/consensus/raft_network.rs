@@ -60,7 +60,7 @@ pub(super) struct RaftClientFactory {
 /// What the clients of one target share. Its heartbeats have a client of their own.
 #[derive(Default)]
 pub(super) struct PathState {
-    /// Whether a probe has timed out, and none has passed since.
+    /// Whether a probe or an append has timed out, and no probe has passed since.
     has_failed_probe: bool,
     /// Those of the last two heartbeats or probes.
     round_trips: [Duration; 2],
@@ -191,7 +191,10 @@ impl RaftClient {
         let started_at = Instant::now();
         let result: Result<_, AppendRejection> = tokio::select! {
             biased;
-            result = self.call_target(request, timeout) => result?,
+            result = self.call_target(request, timeout) => result.inspect_err(|_| {
+                // A small append times out before the probe that it has started.
+                self.path.lock().has_failed_probe |= !is_heartbeat && started_at.elapsed() >= timeout;
+            })?,
             error = self.wait_until_unreachable() => return Err(error.into()),
         };
         if is_heartbeat {

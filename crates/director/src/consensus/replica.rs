@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{Semaphore, SetOnce, broadcast, mpsc, watch};
+use tokio::sync::{SetOnce, broadcast, mpsc, watch};
 use tokio::time::Instant;
 
+use super::backlog::Backlog;
 use super::continuity::{ClockState, Continuity};
-use super::dispatch::MAX_BACKLOG_BYTES;
 use super::floor::FloorState;
 use super::membership::list_voter_addresses;
 use super::placement::Placement;
@@ -106,8 +106,7 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub handover_lock: tokio::sync::RwLock<()>,
     /// Held by the leader while it commits a large command, so that others wait for at most one.
     pub large_command_lock: tokio::sync::Mutex<()>,
-    /// One for each byte that the leader may still append before it applies an entry.
-    pub backlog_permits: Arc<Semaphore>,
+    pub backlog: Backlog,
 }
 
 impl<S: ReplicatedState> Consensus<S> {
@@ -149,7 +148,7 @@ impl<S: ReplicatedState> Consensus<S> {
             membership_lock: tokio::sync::Mutex::default(),
             handover_lock: tokio::sync::RwLock::default(),
             large_command_lock: tokio::sync::Mutex::default(),
-            backlog_permits: Arc::new(Semaphore::new(MAX_BACKLOG_BYTES)),
+            backlog: Backlog::default(),
         };
         Ok((Self { inner: Arc::new(replica) }, messages))
     }

@@ -121,7 +121,7 @@ impl RaftRequest {
 /// Requests that only the leader executes.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum LeaderRequest {
-    Propose(EncodedCommand),
+    Propose { command: EncodedCommand, queue_id: u64 },
     GetReadIndex,
     Call { sender: ReplicaId, body: Bytes },
     CommitFloor,
@@ -146,7 +146,7 @@ impl Request {
         match self {
             Self::Raft { request: RaftRequest::InstallSnapshot { .. }, .. }
             | Self::Leader(LeaderRequest::ExportState) => TrafficClass::Bulk,
-            Self::Leader(LeaderRequest::Propose(command)) if command.is_slow_to_send() => {
+            Self::Leader(LeaderRequest::Propose { command, .. }) if command.is_slow_to_send() => {
                 TrafficClass::Bulk
             }
             Self::Raft { request: RaftRequest::AppendEntries(_), .. } => TrafficClass::Replication,

@@ -27,6 +27,11 @@ pub trait ReplicatedState:
         false
     }
 
+    /// While the leader's backlog is full, commands with different IDs take turns.
+    fn get_queue_id(_command: &Self::Command) -> u64 {
+        0
+    }
+
     /// Returns whether an earlier release wrote `command`, so that the log should not keep it.
     fn is_outdated(_command: &Self::Command) -> bool {
         false

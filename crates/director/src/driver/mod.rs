@@ -14,6 +14,7 @@ mod replica_messages;
 mod session_hub;
 mod startup;
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -61,7 +62,11 @@ impl ReplicatedState for DirectorState {
             sessions.sort_unstable();
             sessions.dedup();
         }
+        let suspension = self.get_suspension_status();
         let (result, session) = DirectorState::apply_command(self, &command);
+        if self.get_suspension_status() != suspension {
+            sessions = self.list_sessions().map(|session| session.id).collect();
+        }
         sessions.retain(|id| result.is_ok() && Some(*id) != session);
         sessions.splice(..0, session);
         (result, sessions)
@@ -74,6 +79,25 @@ impl ReplicatedState for DirectorState {
             action => action,
         };
         matches!(action, Action::EndSession { .. })
+    }
+
+    /// Each session has a queue for its clients' commands, and one for its leader's.
+    fn get_queue_id(command: &Command) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        match &command.action {
+            Action::ChangeManifest { request, .. } | Action::SubmitEdit { request, .. } => {
+                request.session.hash(&mut hasher)
+            }
+            Action::Join { session, .. } => session.hash(&mut hasher),
+            Action::StartEpoch { session, .. }
+            | Action::UpdateMembers { session, .. }
+            | Action::CommitPlan { session, .. }
+            | Action::SaveIncidents { session, .. }
+            | Action::SettleEdit { session, .. }
+            | Action::UpdatePool { session, .. } => session.hash(&mut hasher),
+            _ => {}
+        }
+        hasher.finish()
     }
 
     fn is_outdated(command: &Command) -> bool {
@@ -104,6 +128,8 @@ struct Shared {
     clock: Mutex<ReplicaClock>,
     /// Set by `startup::run_startup`.
     started: SetOnce<()>,
+    /// Set once the running hosts have had time to reveal a rollback of every disk.
+    rollback_check: SetOnce<()>,
     admission: Mutex<Admission>,
     preview_workers: PreviewWorkers,
     join_permits: Semaphore,
@@ -129,6 +155,7 @@ impl Driver {
             started_at: Instant::now(),
             clock: Mutex::new(ReplicaClock::new(sample_clocks(|| MonotonicTime(0)))),
             started: SetOnce::new(),
+            rollback_check: SetOnce::new(),
             admission: Mutex::default(),
             preview_workers: PreviewWorkers::default(),
             join_permits: Semaphore::new(MAX_JOINS_IN_FLIGHT),

@@ -4,7 +4,9 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
-use trackmesh_director_core::{Action, CheckpointSigner, Command, GroupStatus};
+use trackmesh_director_core::{
+    Action, CheckpointSigner, Command, DirectorState, GroupStatus, MemberStatus, Session,
+};
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::Driver;
@@ -15,6 +17,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a leader waits for a silent voter, which may have kept running.
 const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
 const START_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers the longest delay between two connection attempts of a host, and its handshakes.
+const HOST_RETURN_TIMEOUT: Duration = Duration::from_secs(2);
+const HOST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Driver {
     /// Call it before serving the state to a client.
@@ -29,6 +34,14 @@ impl Driver {
                 "the replica is starting, and received no session time within {START_TIMEOUT:?}"
             ))
         })
+    }
+
+    /// Call it before accepting a stored token. After a start of the group, only a host can reveal
+    /// that the token was revoked in changes that every disk has lost.
+    pub async fn wait_for_rollback_check(&self) -> Result<(), ConsensusError> {
+        self.wait_until_started().await?;
+        self.inner.rollback_check.wait().await;
+        Ok(())
     }
 
     /// Waits until the replica has started, and its session clock is known to include any pause of
@@ -89,4 +102,36 @@ pub(super) async fn run_startup(driver: Driver, signer: CheckpointSigner) {
     driver.observe_clock_floor();
     driver.inner.started.set(()).ok();
     broadcast_clock_report(&driver);
+    if let Some(started_at) = consensus.read_local(DirectorState::find_unchecked_start) {
+        let elapsed = Duration::from_micros(driver.get_timestamp().0.saturating_sub(started_at.0));
+        if let Some(remaining) = HOST_RETURN_TIMEOUT.checked_sub(elapsed) {
+            timeout(remaining, wait_for_returned_hosts(&driver)).await.ok();
+        }
+    }
+    driver.inner.rollback_check.set(()).ok();
+}
+
+/// Returns once no token is valid, or once there are hosts that are up and all of them have reported.
+async fn wait_for_returned_hosts(driver: &Driver) {
+    let state = driver.read_state();
+    let list_up_hosts = |session: &Session| {
+        let members =
+            session.members.iter().filter(|(_, member)| member.status == MemberStatus::Up);
+        Vec::from_iter(members.map(|(host, _)| *host))
+    };
+    let sessions = state.list_sessions().map(|session| (session.id, list_up_hosts(session)));
+    let mut pending = Vec::from_iter(sessions.filter(|(_, hosts)| !hosts.is_empty()));
+    while driver.inner.consensus.read_local(DirectorState::find_unchecked_start).is_some() {
+        if let Some((session, hosts)) = pending.last()
+            && let Ok(reports) = driver.fetch_reports(*session).await
+            && hosts.iter().all(|host| reports.contains_key(host))
+        {
+            pending.pop();
+            if pending.is_empty() {
+                return;
+            }
+        } else {
+            sleep(HOST_POLL_INTERVAL).await;
+        }
+    }
 }

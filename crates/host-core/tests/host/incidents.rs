@@ -135,6 +135,18 @@ fn repeated_stops_of_an_encoder_are_one_incident_and_each_long_freeze_is_its_own
 }
 
 #[test]
+fn a_subscriber_reports_how_long_it_waited_for_its_first_frame() {
+    let mut network = create_network(2);
+    network.set_route(&[(1, 0, None)]);
+    run_show(&mut network, 6000, false);
+    let freezes = take_incidents(&mut network, 1, IncidentKind::Freeze);
+    assert!(matches!(&freezes[..], [it] if it.is_initial && it.ended_at.is_none()), "{freezes:?}");
+    run_show(&mut network, 4000, true);
+    let freezes = take_incidents(&mut network, 1, IncidentKind::Freeze);
+    assert!(matches!(&freezes[..], [it] if it.longest_us > 5_000_000), "{freezes:?}");
+}
+
+#[test]
 fn a_still_picture_is_no_incident() {
     let mut network = start_chain();
     for _ in 0..40 {

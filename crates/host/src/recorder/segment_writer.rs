@@ -173,7 +173,7 @@ struct Segment {
 impl Segment {
     fn create(options: &WriterOptions, timestamp: SessionTimestamp) -> io::Result<Self> {
         let WriterOptions { directory, file_prefix, .. } = options;
-        fs::create_dir_all(directory)?;
+        trackmesh_support::create_durable_directory(&mut fs::DirBuilder::new(), directory)?;
         check_free_space(options)?;
         let file = File::create_new(directory.join(format!("{file_prefix}_{timestamp}.ts")))?;
         // Windows and some network file systems cannot sync a directory.

@@ -78,6 +78,9 @@ pub struct AffectedHost {
     pub occurrence_count: u32,
     /// Of the occurrences that have ended.
     pub longest_us: u64,
+    /// Whether it still lasts at this host, on any of `tracks`.
+    #[serde(default)]
+    pub is_ongoing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]

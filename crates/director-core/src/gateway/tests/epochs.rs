@@ -834,6 +834,19 @@ fn a_restore_or_a_revealed_rollback_suspends_exactly_the_earlier_credentials() {
 }
 
 #[test]
+fn a_rollback_that_another_session_reveals_closes_the_connections_of_this_one() {
+    let (mut replica, ..) = create_replica_with_backup();
+    let mut connection = replica.connect_host(&replica.create_resume(0)).unwrap();
+    replica.drain_messages(&mut connection);
+    replica.state.suspend_credentials();
+    let messages = replica.drain_messages(&mut connection);
+    assert!(matches!(messages[..], [DirectorMessage::Rejected(Rejection::Unavailable(_))]));
+
+    replica.apply_action(Action::ConfirmRestore).unwrap();
+    replica.connect_host(&replica.create_resume(0)).unwrap();
+}
+
+#[test]
 fn one_confirmation_covers_a_loss_that_a_later_host_reveals() {
     let (mut replica, backup, _) = create_replica_with_backup();
     let resume = replica.create_resume(0);

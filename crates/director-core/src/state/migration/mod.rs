@@ -70,6 +70,11 @@ pub(crate) enum Quirk {
     UnlistedLostSubscribers,
     /// A monitor outlives the token that invited it.
     UnboundMonitors,
+    /// The state does not hold the time of the group's latest start.
+    UnrecordedGroupStart,
+    /// A host's restart ends its shedding, its reports end at its return, only the first occurrence
+    /// of an outage has a duration, and an eviction can remove an open recording.
+    ImpreciseIncidents,
 }
 
 impl RulesVersion {
@@ -92,7 +97,11 @@ impl RulesVersion {
             | UndelayedClears
             | UnreportedBreaks
             | UnwitnessedRevocations => Self::V5,
-            NoOffAirRecord | UnboundMonitors | UnlistedLostSubscribers => Self::V6,
+            NoOffAirRecord
+            | UnboundMonitors
+            | UnrecordedGroupStart
+            | ImpreciseIncidents
+            | UnlistedLostSubscribers => Self::V6,
         };
         self <= last_version
     }

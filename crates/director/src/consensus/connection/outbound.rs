@@ -86,6 +86,12 @@ impl ConnectionPool {
         *self.connector.restore_times.lock().get(address)?
     }
 
+    /// Replaces the restore time of `address` by that of the group that answers there now.
+    pub async fn refresh_restore_time(&self, address: &str) {
+        self.connector.restore_times.lock().remove(address);
+        self.connector.open_connection(address).await.ok();
+    }
+
     fn queue_request(&self, address: &str, queued: QueuedRequest) -> Result<(), ConsensusError> {
         let mut queues = self.queues.lock();
         let queue_key = (address.to_owned(), queued.request.get_traffic_class());

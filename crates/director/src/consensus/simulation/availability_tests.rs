@@ -105,7 +105,7 @@ fn a_large_entry_crosses_slow_links_without_an_election() {
         let replica = cluster.find_replica(leader).unwrap();
         let term = replica.get_leadership().term;
         // The first byte is the value 0, and decoding ignores the others.
-        let commit = replica.commit_command(term, EncodedCommand(vec![0; 1_000_000].into()));
+        let commit = replica.commit_command(term, EncodedCommand(vec![0; 1_000_000].into()), 0);
         timeout(Duration::from_secs(10), commit).await.unwrap().unwrap();
         assert_write_succeeds(cluster, follower, 3).await;
         assert_eq!(replica.get_leadership().term, term);
@@ -121,7 +121,7 @@ fn heartbeats_that_a_large_entry_displaces_cause_no_election() {
         let replica = cluster.find_replica(leader).unwrap();
         let term = replica.get_leadership().term;
         let command = EncodedCommand(vec![0; 1_000_000].into());
-        let mut commit = std::pin::pin!(replica.commit_command(term, command));
+        let mut commit = std::pin::pin!(replica.commit_command(term, command, 0));
         timeout(Duration::from_secs(1), &mut commit).await.unwrap_err();
         cluster.network.state.lock().request_filter = Some(Box::new(|_, _, request| {
             !matches!(request, Request::Raft { request: RaftRequest::Heartbeat(_), .. })
@@ -269,7 +269,7 @@ async fn send_entry_into_black_hole(cluster: &Cluster, byte_count: usize) -> usi
     cluster.network.state.lock().black_hole_address = Some(address);
     let replica = cluster.find_replica(leader).unwrap();
     let command = EncodedCommand(vec![0; byte_count].into());
-    let commit = replica.commit_command(replica.get_leadership().term, command);
+    let commit = replica.commit_command(replica.get_leadership().term, command, 0);
     timeout(Duration::from_millis(200), commit).await.unwrap_err();
     follower
 }
@@ -286,6 +286,16 @@ fn a_leader_whose_full_size_packets_are_dropped_is_replaced() {
 
 #[test]
 fn a_leader_sends_no_heartbeat_between_failed_probes() {
+    check_heartbeats_stop(1_000_000);
+}
+
+/// The append times out before its probe does.
+#[test]
+fn a_leader_sends_no_heartbeat_between_timeouts_of_a_small_entry() {
+    check_heartbeats_stop(2000);
+}
+
+fn check_heartbeats_stop(byte_count: usize) {
     check_scenario(3, async |cluster| {
         // Without votes the leader stays, as it does when the followers miss their chance to elect.
         let heartbeat_times = Arc::new(Mutex::new(Vec::new()));
@@ -297,7 +307,7 @@ fn a_leader_sends_no_heartbeat_between_failed_probes() {
             }
             !matches!(request, RaftRequest::PreVote(_))
         }));
-        send_entry_into_black_hole(cluster, 1_000_000).await;
+        send_entry_into_black_hole(cluster, byte_count).await;
         sleep(Duration::from_secs(2)).await;
         assert!(!std::mem::take(&mut *heartbeat_times.lock()).is_empty());
         sleep(Duration::from_secs(10)).await;
@@ -339,7 +349,10 @@ fn a_repeated_large_command_does_not_keep_a_distant_majority_from_adapting() {
         let repeat_command = async {
             while replica.get_timeout_factor() == 1 {
                 let command = EncodedCommand(vec![0; 300_000].into());
-                replica.commit_command(replica.get_leadership().term, command).await.unwrap_err();
+                replica
+                    .commit_command(replica.get_leadership().term, command, 0)
+                    .await
+                    .unwrap_err();
                 sleep(Duration::from_millis(100)).await;
             }
         };
@@ -369,7 +382,7 @@ fn an_append_to_a_distant_replica_may_take_nine_round_trips() {
         }));
         let replica = cluster.find_replica(leader).unwrap();
         let command = EncodedCommand(vec![0; 110_000].into());
-        let commit = replica.commit_command(replica.get_leadership().term, command);
+        let commit = replica.commit_command(replica.get_leadership().term, command, 0);
         timeout(Duration::from_secs(4), commit).await.ok();
         assert_eq!(*attempt_count.lock(), 1);
     });
@@ -384,7 +397,10 @@ fn a_follower_keeps_its_leader_while_it_forwards_commands_over_a_slow_link() {
             let replica = cluster.find_replica(follower).unwrap();
             let command = EncodedCommand(vec![0; byte_count].into());
             for _ in 0..command_count {
-                let request = Request::Leader(LeaderRequest::Propose(command.clone()));
+                let request = Request::Leader(LeaderRequest::Propose {
+                    command: command.clone(),
+                    queue_id: 0,
+                });
                 drop(
                     replica
                         .inner
@@ -427,12 +443,12 @@ fn the_backlog_of_a_leader_is_bounded_while_its_entries_do_not_arrive() {
             request.get_traffic_class() != TrafficClass::Replication
         }));
         for _ in 0..3 {
-            let results = join_all((0..3000).map(|_| write_through(cluster, leader))).await;
+            let results = join_all((0..600).map(|_| write_through(cluster, leader))).await;
             assert!(results.iter().all(Result::is_err));
         }
         let status = replica.get_status();
         let entry_count = status.last_log_index.unwrap() - status.applied_index.unwrap();
-        assert_eq!(entry_count, 4096);
+        assert_eq!(entry_count, 1024);
         cluster.network.state.lock().request_filter = None;
         assert_write_succeeds(cluster, follower, 5).await;
     });
@@ -446,7 +462,7 @@ fn a_leader_that_cannot_apply_an_entry_is_replaced() {
         // A large entry is applied by a job of the disk, which stalls once the entry is in the log.
         cluster.network.state.lock().append_delay = Some(Duration::from_millis(200));
         let command = EncodedCommand(vec![0; 300_000].into());
-        let commit = replica.commit_command(replica.get_leadership().term, command);
+        let commit = replica.commit_command(replica.get_leadership().term, command, 0);
         timeout(Duration::from_millis(100), commit).await.unwrap_err();
         cluster.machines[leader].disk.inject_fault(DiskFault::Stall);
         cluster.network.state.lock().append_delay = None;

@@ -129,9 +129,7 @@ impl Disk {
         let mut builder = std::fs::DirBuilder::new();
         #[cfg(unix)]
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-        builder
-            .recursive(true)
-            .create(data_directory)
+        trackmesh_support::create_durable_directory(&mut builder, data_directory)
             .with_context(|| format!("cannot create data_directory={data_directory:?}"))
     }
 

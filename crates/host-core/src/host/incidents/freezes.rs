@@ -25,6 +25,8 @@ struct TrackPlayback {
     rendition: u8,
     /// The capture time of the latest playable frame.
     played_at: MonotonicTime,
+    /// No frame has been playable yet, and `played_at` is when the wait began.
+    is_initial: bool,
     /// Whether a frame was lost since then.
     has_loss: bool,
     is_still: bool,
@@ -35,6 +37,20 @@ struct TrackPlayback {
 }
 
 impl TrackPlayback {
+    fn new(played_at: MonotonicTime, rendition: u8) -> Self {
+        Self {
+            id: None,
+            rendition,
+            played_at,
+            is_initial: false,
+            has_loss: false,
+            is_still: false,
+            suppliers: Vec::new(),
+            unreachable_supplier: None,
+            ended_freeze: None,
+        }
+    }
+
     fn describe_freeze(&self, ended_at: Option<MonotonicTime>) -> Occurrence {
         Occurrence {
             track: self.id,
@@ -42,6 +58,7 @@ impl TrackPlayback {
             suppliers: self.suppliers.clone(),
             unreachable_supplier: self.unreachable_supplier,
             has_loss: self.has_loss,
+            is_initial: self.is_initial,
             ..Occurrence::new(IncidentKind::Freeze, self.played_at)
         }
     }
@@ -52,6 +69,7 @@ impl TrackPlayback {
             self.ended_freeze = Some(self.describe_freeze(Some(captured_at)));
         }
         self.played_at = self.played_at.max(captured_at);
+        self.is_initial = false;
         (self.has_loss, self.unreachable_supplier) = (false, None);
     }
 
@@ -66,19 +84,23 @@ impl TrackPlayback {
         {
             self.suppliers = suppliers;
         }
-        // A freeze that has been reported keeps its evidence.
-        if idle_time < ENCODER_TIMEOUT && self.unreachable_supplier.is_none() {
+        // A freeze that has been reported keeps its evidence. A new link is not a failed one.
+        if idle_time < ENCODER_TIMEOUT && !self.is_initial && self.unreachable_supplier.is_none() {
             self.unreachable_supplier =
                 self.suppliers.iter().copied().find(|host| has_failed(member, *host));
         }
     }
 }
 
+fn has_joined(member: &Member, host: HostId) -> bool {
+    member.peers.contains_key(&host) || member.hidden_peers.contains(&host)
+}
+
 fn has_failed(member: &Member, host: HostId) -> bool {
     !is_reachable(member, host) && member.endpoint.get_link_status(host).is_some()
 }
 
-/// Has an entry for each subscribed track that has had a playable frame, by `HOST/TRACK`.
+/// Has an entry for each subscribed track that has had a playable frame or whose publisher has joined, by `HOST/TRACK`.
 #[derive(Default)]
 pub(in crate::host) struct FreezeDetector(BTreeMap<Arc<str>, TrackPlayback>);
 
@@ -103,27 +125,28 @@ impl FreezeDetector {
             metadata.keyframe || frame.kind == TrackKind::Audio || metadata.edits.removes_payload();
         if let Some(playback) = self.0.get_mut(&metadata.track) {
             playback.rendition = metadata.rendition;
-            playback.has_loss |= metadata.gap;
-            if is_independent || !playback.has_loss {
+            playback.has_loss |= metadata.gap && !playback.is_initial;
+            if is_independent || !(playback.has_loss || playback.is_initial) {
                 playback.record_playable_frame(captured_at);
             }
         } else if is_independent {
-            let playback = TrackPlayback {
-                id: None,
-                rendition: metadata.rendition,
-                played_at: captured_at,
-                has_loss: false,
-                is_still: false,
-                suppliers: Vec::new(),
-                unreachable_supplier: None,
-                ended_freeze: None,
-            };
+            let playback = TrackPlayback::new(captured_at, metadata.rendition);
             self.0.insert(metadata.track.clone(), playback);
         }
     }
 
     /// Returns the freezes that last, and those that have ended since the previous call.
     pub(super) fn list_freezes(&mut self, now: MonotonicTime, member: &Member) -> Vec<Occurrence> {
+        for track in member.manifest.tracks.values() {
+            if track.subscriptions.contains_key(&member.host)
+                && has_joined(member, track.publisher)
+                && !self.0.contains_key(track.name.as_str())
+            {
+                let (suppliers, playback) = (vec![track.publisher], TrackPlayback::new(now, 0));
+                let playback = TrackPlayback { is_initial: true, suppliers, ..playback };
+                self.0.insert(track.name.as_str().into(), playback);
+            }
+        }
         let mut freezes = Vec::new();
         self.0.retain(|name, playback| {
             playback.id = playback.id.or_else(|| member.manifest.find_track(name));
@@ -135,9 +158,7 @@ impl FreezeDetector {
             let idle_time = now - playback.played_at;
             let is_expected = member.manifest.tracks.get(&id).is_some_and(|track| {
                 track.subscriptions.contains_key(&member.host)
-                    && (idle_time < MAX_RESTART_DURATION
-                        || member.peers.contains_key(&track.publisher)
-                        || member.hidden_peers.contains(&track.publisher))
+                    && (idle_time < MAX_RESTART_DURATION || has_joined(member, track.publisher))
             });
             let stream = StreamId { track: id, rendition: playback.rendition };
             playback.review_suppliers(now, member, stream);

@@ -39,6 +39,7 @@ struct Occurrence {
     suppliers: Vec<HostId>,
     unreachable_supplier: Option<HostId>,
     has_loss: bool,
+    is_initial: bool,
     detail: Option<String>,
 }
 
@@ -52,6 +53,7 @@ impl Occurrence {
             suppliers: Vec::new(),
             unreachable_supplier: None,
             has_loss: false,
+            is_initial: false,
             detail: None,
         }
     }

@@ -39,6 +39,7 @@ impl Entry {
             _ => false,
         };
         is_adjacent
+            && incident.is_initial == occurrence.is_initial
             && (incident.kind, &incident.suppliers, incident.unreachable_supplier)
                 == (occurrence.kind, &occurrence.suppliers, occurrence.unreachable_supplier)
     }
@@ -134,6 +135,7 @@ impl Outbox {
             suppliers: occurrence.suppliers.clone(),
             unreachable_supplier: occurrence.unreachable_supplier,
             detail: occurrence.detail.clone(),
+            is_initial: occurrence.is_initial,
             ..Incident::new(occurrence.kind, started_at)
         };
         self.next_id = self.next_id.wrapping_add(1);
