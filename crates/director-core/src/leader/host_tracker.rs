@@ -19,6 +19,9 @@ const REPORT_DEADLINE: Duration = Duration::from_secs(3);
 const MIN_LINK_OUTAGE: Duration = Duration::from_secs(1);
 /// The same for a cut, which rules out a host failure. See `list_cut_links`.
 const MIN_CUT_DURATION: Duration = Duration::from_millis(200);
+/// The same at a host that has lost most of its peers. If it has lost all, its idle links time out
+/// within this time, and it is declared down.
+const MIN_WIDE_CUT_DURATION: Duration = Duration::from_millis(700);
 
 /// The hosts that are up or down.
 pub(super) type HostTrackers = BTreeMap<HostId, HostTracker>;
@@ -165,35 +168,37 @@ pub(super) fn list_up_neighbors<'a>(
 /// Lists each outage that belongs to a cut, as its reporter and the peer, with the time from which the
 /// planner sees it. See `journal/network-cuts.md`.
 ///
-/// A cut starts at two hosts once each reports the loss of the other, and of at most half of its peers.
+/// A cut starts at two hosts once each reports the loss of the other.
 /// It includes every outage between such hosts that starts up to `MIN_LINK_OUTAGE` later, so that no
 /// edge moves to a link that only takes longer to time out.
 pub(super) fn list_cut_links(
     now: MonotonicTime,
     hosts: &HostTrackers,
 ) -> BTreeMap<(HostId, HostId), MonotonicTime> {
-    let mut outages = BTreeMap::new();
+    let (mut outages, mut min_durations) = (BTreeMap::new(), BTreeMap::new());
     for (id, host) in hosts.iter().filter(|(_, host)| host.is_up && !host.link_outages.is_empty()) {
         let links = host.get_fresh_measurement(now).into_iter().flat_map(|report| &report.links);
         let (reachable, unreachable): (Vec<_>, Vec<_>) = links
             .filter(|(peer, _)| hosts.get(peer).is_some_and(|peer| peer.is_up))
             .partition(|(_, link)| link.reachable);
-        if unreachable.len() <= reachable.len() {
-            let peers = unreachable.into_iter().map(|(peer, _)| *peer);
-            outages
-                .extend(peers.filter_map(|peer| Some(((*id, peer), host.get_outage_start(peer)?))));
+        if reachable.is_empty() {
+            continue;
         }
+        let is_wide = unreachable.len() > reachable.len();
+        min_durations.insert(*id, if is_wide { MIN_WIDE_CUT_DURATION } else { MIN_CUT_DURATION });
+        let peers = unreachable.into_iter().map(|(peer, _)| *peer);
+        outages.extend(peers.filter_map(|peer| Some(((*id, peer), host.get_outage_start(peer)?))));
     }
     let cut_starts = BTreeSet::from_iter(
         (outages.iter())
             .filter_map(|(&(id, peer), start)| Some((id, *outages.get(&(peer, id))?.max(start)))),
     );
     let cut_links = outages.into_iter().filter_map(|((id, peer), start)| {
-        let find_cut_start = |end| {
+        let find_visible_time = |end| {
             let range = (end, start - MIN_LINK_OUTAGE)..=(end, MonotonicTime::MAX);
-            cut_starts.range(range).next().map(|(_, cut_start)| *cut_start)
+            cut_starts.range(range).next().map(|(_, cut_start)| *cut_start + min_durations[&end])
         };
-        Some(((id, peer), find_cut_start(id)?.max(find_cut_start(peer)?) + MIN_CUT_DURATION))
+        Some(((id, peer), find_visible_time(id)?.max(find_visible_time(peer)?)))
     });
     cut_links.collect()
 }

@@ -10,7 +10,21 @@ use super::tree::Node;
 impl Draft<'_> {
     /// Moves only the edges on or below broken links.
     pub fn avoid_broken_links(&mut self, stream: StreamIndex) {
-        for host in self.streams[stream].tree.select_hosts(|_| true) {
+        let list_interrupted_hosts = |draft: &Self| {
+            let tree = &draft.streams[stream].tree;
+            tree.select_hosts(|node| tree.get_path(node.host).is_interrupted)
+        };
+        let interrupted_count = list_interrupted_hosts(self).len();
+        self.replace_broken_edges(stream, self.streams[stream].tree.select_hosts(|_| true));
+        // The only host that reaches both sides of a cut may have been repaired after its new children.
+        let remaining_hosts = list_interrupted_hosts(self);
+        if remaining_hosts.len() < interrupted_count {
+            self.replace_broken_edges(stream, remaining_hosts);
+        }
+    }
+
+    fn replace_broken_edges(&mut self, stream: StreamIndex, hosts: Vec<HostIndex>) {
+        for host in hosts {
             let tree = &self.streams[stream].tree;
             let Some(node @ Node { parent, backup, .. }) = tree.find_node(host) else { continue };
             let is_broken = |supplier| tree.is_supply_broken(&self.network, host, supplier);
@@ -32,9 +46,9 @@ impl Draft<'_> {
         for host in hosts.into_iter().rev() {
             let state = &self.streams[stream];
             let request = self.create_request(self.find_renditions(state.id.track), host);
-            let Some(request) = request.filter(|_| state.usage.count_children(host) == 0) else {
-                continue;
-            };
+            let is_interrupted =
+                state.tree.find_index(host).is_some() && state.tree.get_path(host).is_interrupted;
+            let Some(request) = request.filter(|_| is_interrupted) else { continue };
             let others =
                 (stream + 1..request.renditions.end).chain((request.best_stream..stream).rev());
             let node = Node::new_detached(host, true, false);
@@ -45,7 +59,8 @@ impl Draft<'_> {
             };
             if others.into_iter().any(|other| insert(self, other)) {
                 self.remove_hosts(stream, &[host]);
-                self.prune_relays(stream);
+                // Admission finds a rendition for each child that this tree cannot keep.
+                self.reattach_orphans(stream, &Guarantee::ALL, None);
             }
         }
     }

@@ -132,13 +132,15 @@ impl Draft<'_> {
 
     pub fn collect_degradations(&self, stream: &Stream, degradations: &mut Vec<Degradation>) {
         let tree = &stream.tree;
+        let exposed_hosts = tree.list_exposed_hosts(&self.network);
         for (node, path) in tree.nodes().iter().zip(tree.paths()) {
             let is_broken = |supplier| tree.is_supply_broken(&self.network, node.host, supplier);
             let unprotected_cause = if node.parent.into_iter().chain(node.backup).any(is_broken) {
                 Some(DegradationCause::NoLink)
+            } else if path.unprotected_count > 0 || path.needs_indispensable_host {
+                Some(self.find_unprotected_cause(stream, node.host))
             } else {
-                (path.unprotected_count > 0 || path.needs_indispensable_host)
-                    .then(|| self.find_unprotected_cause(stream, node.host))
+                exposed_hosts.contains(&node.host).then_some(DegradationCause::NoLink)
             };
             let host = self.network.hosts[node.host].id;
             let target = self.targets.get_target(stream.id.track, host);

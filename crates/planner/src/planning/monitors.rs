@@ -3,6 +3,8 @@
 //! All other phases run without the monitors' subscriptions and nodes. A monitor is then added as a
 //! leaf without a backup, and the plan does not report what it lacks.
 
+use std::cmp::Reverse;
+
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::plan::Degradation;
 use trackmesh_protocol::plan::DegradationCause::{BackupCapacity, RouteTransition, UplinkCapacity};
@@ -42,15 +44,29 @@ impl<'a> Monitors<'a> {
     }
 }
 
+#[derive(Clone, Copy)]
+struct MonitorPlacement {
+    /// What each supplier keeps free for the broadcasts.
+    margin_bps: i64,
+    may_add_edge: bool,
+}
+
 impl Draft<'_> {
-    /// Removes the monitors from all trees. Their load counts until their routes retire.
+    /// Removes the monitors, and the relay nodes that supply only them, from all trees. Their load
+    /// counts until their routes retire.
     pub fn detach_monitors(&mut self) {
         let monitors = self.list_monitors();
-        for stream in 0..self.streams.len() {
+        for stream in (0..self.streams.len()).filter(|_| !monitors.is_empty()) {
             let state = &mut self.streams[stream];
-            let nodes = state.committed_nodes.extract_if(.., |node| monitors.contains(&node.host));
+            let relays = self.network.relays.iter().filter(|relay| {
+                let nodes = state.committed_nodes.iter();
+                let mut dependents = nodes.filter(|node| node.depends_on(**relay)).peekable();
+                dependents.peek().is_some() && dependents.all(|node| monitors.contains(&node.host))
+            });
+            let hosts = Vec::from_iter(relays.chain(&monitors).copied());
+            let nodes = state.committed_nodes.extract_if(.., |node| hosts.contains(&node.host));
             state.detached_monitors = nodes.collect();
-            self.remove_hosts(stream, &monitors);
+            self.remove_hosts(stream, &hosts);
         }
     }
 
@@ -74,22 +90,51 @@ impl Draft<'_> {
                 let renditions = self.find_renditions(**id);
                 for &host in &hosts {
                     let states = &self.streams[renditions.clone()];
-                    let is_served = states.iter().any(|it| it.tree.find_index(host).is_some());
+                    if states.iter().any(|it| it.tree.find_index(host).is_some()) {
+                        continue;
+                    }
                     let may_add_edge = may_move && !states.iter().any(Stream::may_await_keyframe);
                     let host_id = self.network.hosts[host].id;
-                    let mut streams = (renditions.clone().rev())
+                    let streams = (renditions.clone().rev())
                         .filter(|it| downlink_limits.permits_stream(self.streams[*it].id, host_id))
                         .take(if may_move { usize::MAX } else { 1 });
-                    let placement = streams.find_map(|stream| {
-                        let node = self.place_monitor(stream, host, margin_bps, may_add_edge)?;
-                        Some((stream, node))
-                    });
-                    if let Some((stream, node)) = placement.filter(|_| !is_served) {
-                        self.push_node(stream, node);
+                    let (streams, node) =
+                        (Vec::from_iter(streams), Node::new_detached(host, true, false));
+                    let options = MonitorPlacement { margin_bps, may_add_edge };
+                    if !streams.iter().any(|stream| self.attach_spare_leaf(*stream, node, options))
+                    {
+                        streams
+                            .iter()
+                            .any(|stream| self.attach_through_relay(*stream, node, options));
                     }
                 }
             }
         }
+    }
+
+    /// Adds `node` below a new relay node, if it has no link to a supplier in the tree.
+    fn attach_through_relay(
+        &mut self,
+        stream: StreamIndex,
+        node: Node,
+        options: MonitorPlacement,
+    ) -> bool {
+        let state = &self.streams[stream];
+        if state.tree.nodes().iter().any(|supplier| self.can_supply(state, supplier, &node)) {
+            return false;
+        }
+        let mut relays = self.network.relays.clone();
+        relays.retain(|relay| {
+            state.tree.find_index(*relay).is_none()
+                && self.network.get_link(node.host, *relay).is_usable
+        });
+        relays.sort_by_key(|relay| Reverse(self.get_headroom_bps(*relay)));
+        relays.into_iter().any(|relay| {
+            self.run_transaction(|draft| {
+                draft.attach_spare_leaf(stream, Node::new_detached(relay, false, false), options)
+                    && draft.attach_spare_leaf(stream, node, options)
+            })
+        })
     }
 
     fn list_monitors(&self) -> Vec<HostIndex> {
@@ -109,15 +154,14 @@ impl Draft<'_> {
         streams.map(|stream| stream.usage.copy_bps).max().unwrap_or(0)
     }
 
-    /// Returns the node of `host` below its committed parent, or else below the one with the most room.
-    fn place_monitor(
-        &self,
+    /// Adds `node` below its committed parent, or else below the one with the most room.
+    fn attach_spare_leaf(
+        &mut self,
         stream: StreamIndex,
-        host: HostIndex,
-        margin_bps: i64,
-        may_add_edge: bool,
-    ) -> Option<Node> {
-        let (state, node) = (&self.streams[stream], Node::new_detached(host, true, false));
+        node: Node,
+        MonitorPlacement { margin_bps, may_add_edge }: MonitorPlacement,
+    ) -> bool {
+        let (state, host) = (&self.streams[stream], node.host);
         let committed_parent = state.find_committed_node(host).and_then(|old| old.parent);
         let parents = state.tree.nodes().iter().zip(state.tree.paths()).filter(|(parent, path)| {
             let delay_ms = path.worst_delay_ms + self.network.get_link(host, parent.host).delay_ms;
@@ -128,7 +172,7 @@ impl Draft<'_> {
                 && self.has_parent_capacity(state, parent.host, &node, Guarantee::Protected)
         });
         let parent = (parents.map(|(parent, _)| parent.host))
-            .max_by_key(|host| (Some(*host) == committed_parent, self.get_headroom_bps(*host)))?;
-        Some(Node { parent: Some(parent), ..node })
+            .max_by_key(|host| (Some(*host) == committed_parent, self.get_headroom_bps(*host)));
+        parent.map(|_| self.push_node(stream, Node { parent, ..node })).is_some()
     }
 }

@@ -1,5 +1,7 @@
 //! Selects the parent and backup of one node. All costs are in milliseconds.
 
+use std::cell::LazyCell;
+
 use trackmesh_protocol::manifest::TrackKind;
 
 use super::cost::{MOVE_COST_MS, compute_price_ms, to_megabits};
@@ -283,6 +285,7 @@ impl Draft<'_> {
         let hubs = &self.network.hubs;
         let needs_hub = constraints.needs_hub
             && hubs.iter().any(|hub| *hub != parent && tree.find_index(*hub).is_some());
+        let is_supplied = LazyCell::new(|| tree.mark_supplied_hosts(&self.network, parent));
         find_cheapest(tree.nodes()[..candidate_count].iter().filter_map(|candidate| {
             let host = candidate.host;
             let budget_bps = self.network.hosts[host].budget_bps;
@@ -297,6 +300,7 @@ impl Draft<'_> {
                 && load_bps <= budget_bps
                 && constraints.excluded_backup != Some(host)
                 && self.can_supply(stream, candidate, node)
+                && (!tree.get_path(host).has_broken_link || is_supplied[host])
                 && (node.is_staged
                     || is_handover
                     || self.ignores_transitions

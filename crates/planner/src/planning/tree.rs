@@ -46,6 +46,8 @@ pub struct Path {
     pub needs_indispensable_host: bool,
     /// Whether broken links keep the stream from both the parent and the backup of the node.
     pub is_interrupted: bool,
+    /// Whether a broken link lies between the publisher and the node, through any parents and backups.
+    pub has_broken_link: bool,
 }
 
 pub struct Tree {
@@ -130,6 +132,7 @@ impl Tree {
                 unprotected_count: 0,
                 needs_indispensable_host: false,
                 is_interrupted: false,
+                has_broken_link: false,
             };
         };
         let parent_index = self.get_index(parent);
@@ -139,6 +142,10 @@ impl Tree {
         path.worst_delay_ms += link_delay_ms;
         path.is_interrupted = self.is_supply_broken(network, node.host, parent)
             && node.backup.is_none_or(|backup| self.is_supply_broken(network, node.host, backup));
+        path.has_broken_link |= network.is_link_broken(node.host, parent)
+            || node.backup.is_some_and(|backup| {
+                network.is_link_broken(node.host, backup) || self.get_path(backup).has_broken_link
+            });
         let repaired_delay_ms = (node.backup)
             .and_then(|backup| self.compute_repaired_delay_ms(network, node.host, backup, parent));
         match repaired_delay_ms {
@@ -158,6 +165,36 @@ impl Tree {
         supplier: HostIndex,
     ) -> bool {
         network.is_link_broken(host, supplier) || self.get_path(supplier).is_interrupted
+    }
+
+    /// Returns, by host, whether the stream reaches it over unbroken links once `failed_host` has failed.
+    pub fn mark_supplied_hosts(
+        &self,
+        network: &Network,
+        failed_host: HostIndex,
+    ) -> [bool; 1 << u8::BITS] {
+        let mut is_supplied = [false; 1 << u8::BITS];
+        for (index, node) in self.nodes.iter().enumerate() {
+            let mut suppliers = node.parent.into_iter().chain(node.backup);
+            let works = |other| is_supplied[other] && !network.is_link_broken(node.host, other);
+            is_supplied[node.host] =
+                node.host != failed_host && (index == 0 || suppliers.any(works));
+        }
+        is_supplied
+    }
+
+    /// Lists the hosts with a broken link above them that the failure of one other relay would stop.
+    pub fn list_exposed_hosts(&self, network: &Network) -> Vec<HostIndex> {
+        let mut remaining = self.select_hosts(|node| self.get_path(node.host).has_broken_link);
+        let mut exposed = Vec::new();
+        for failed in self.nodes.iter().skip(1) {
+            if !remaining.is_empty() {
+                let is_supplied = self.mark_supplied_hosts(network, failed.host);
+                exposed
+                    .extend(remaining.extract_if(.., |it| *it != failed.host && !is_supplied[*it]));
+            }
+        }
+        exposed
     }
 
     /// Returns the delay to `host` through `backup` after `failed_host` has failed, or `None` if

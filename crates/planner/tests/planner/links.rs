@@ -7,7 +7,7 @@ use trackmesh_protocol::plan::{DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
 use crate::create_settled_session;
-use crate::model::{HEAVY, HOME_NETWORKS, Parameters, REFERENCE, Session};
+use crate::model::{HEAVY, HOME_NETWORKS, Parameters, REFERENCE, Session, create_slot};
 
 #[test]
 fn measurement_noise_moves_few_edges() {
@@ -437,4 +437,55 @@ fn subscriber_that_loses_most_links_one_by_one_moves_to_its_last_supplier() {
     }
     session.settle_plan();
     assert_eq!(session.collect_parents()[&(StreamId::primary(TrackId(0)), HostId(2))], HostId(4));
+}
+
+fn break_link(session: &mut Session, first: u32, second: u32) {
+    let links = &mut session.get_measurement_mut(HostId(first)).links;
+    links.get_mut(&HostId(second)).unwrap().reachable = false;
+}
+
+#[test]
+fn every_subscription_that_one_failure_stops_behind_a_broken_link_is_reported() {
+    for seed in 0..20 {
+        let parameters = Parameters {
+            performer_count: 6,
+            relay_count: 2,
+            private_count: 1,
+            video_count: 0,
+            audio_count: 0,
+            ..REFERENCE
+        };
+        let mut session = Session::new(parameters, seed);
+        (1..6).for_each(|host| session.add_subscription(HostId(host), TrackId(0), 0));
+        session.settle_plan();
+        assert_eq!(session.plan.degradations, []);
+        break_link(&mut session, 0, 6 + seed as u32 % 2);
+        session.settle_plan();
+        assert_eq!(session.count_degradations(DegradationState::Unprotected), 5, "seed={seed}");
+    }
+}
+
+#[test]
+fn interrupted_subscriber_takes_its_child_to_the_rendition_of_a_bridge() {
+    let parameters = Parameters {
+        performer_count: 4,
+        video_count: 0,
+        audio_count: 0,
+        rendition_bps: Some(500_000),
+        ..REFERENCE
+    };
+    let mut session = Session::new(parameters, 0);
+    (1..4).for_each(|host| session.add_subscription(HostId(host), TrackId(0), 0));
+    for host in [2, 3] {
+        let layout = &mut session.manifest.hosts.get_mut(&HostId(host)).unwrap().layout;
+        layout.slots.push(create_slot(Some("host0/track0"), 0.1));
+    }
+    session.get_measurement_mut(HostId(3)).links.retain(|peer, _| peer.0 == 2);
+    (0..2).for_each(|host| _ = session.get_measurement_mut(HostId(host)).links.remove(&HostId(3)));
+    session.settle_plan();
+    let rendition = StreamId { track: TrackId(0), rendition: 1 };
+    assert_eq!(session.collect_parents()[&(rendition, HostId(3))], HostId(2));
+    break_link(&mut session, 0, 2);
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
 }

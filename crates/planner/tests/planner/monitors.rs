@@ -12,12 +12,12 @@ use trackmesh_protocol::plan::DegradationState::{Downgraded, Shed};
 use crate::create_settled_session;
 use crate::model::{OVERLOAD, Parameters, REAL_SHOW, Session, UPLINK_BPS};
 
-const MONITOR: HostId = HostId(200);
+pub const MONITOR: HostId = HostId(200);
 const SMALL_OVERLOAD: Parameters = Parameters { performer_count: 16, ..OVERLOAD };
 const WEAK_SHOW: Parameters =
     Parameters { performer_count: 16, uplink_bps: 7_000_000, ..REAL_SHOW };
 
-fn add_monitor(session: &mut Session) {
+pub fn add_monitor(session: &mut Session) {
     session.manifest.next_host_id = MONITOR;
     let operation =
         Operation::AddHost { host: "monitor".into(), role: HostRole::Monitor, private: false };
@@ -135,5 +135,21 @@ fn a_take_into_overload_gets_all_capacity_of_a_monitor() {
         });
         println!("loss_count={loss_count} monitored_loss_count={monitored_loss_count}");
         assert!(monitored_loss_count * 100 <= loss_count * 103);
+    }
+}
+
+#[test]
+fn a_monitor_that_reaches_only_relay_nodes_gets_every_track_through_them() {
+    let parameters =
+        Parameters { performer_count: 8, relay_count: 2, uplink_bps: UPLINK_BPS, ..REAL_SHOW };
+    let mut session = create_settled_session(Parameters { video_count: 2, ..parameters });
+    add_monitor(&mut session);
+    session.get_measurement_mut(MONITOR).links.retain(|peer, _| peer.0 >= 8);
+    (0..8).for_each(|host| _ = session.get_measurement_mut(HostId(host)).links.remove(&MONITOR));
+    for _ in 0..3 {
+        session.settle_plan();
+        assert_eq!(session.plan.degradations, []);
+        assert_eq!(list_monitored_streams(&session).len(), session.manifest.tracks.len());
+        session.change_scene(1);
     }
 }

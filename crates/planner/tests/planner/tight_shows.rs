@@ -12,6 +12,7 @@ use trackmesh_protocol::panic_guard::catch_panic;
 
 use crate::histories::apply_random_event;
 use crate::model::{OVERLOAD, Parameters, Session, create_slot};
+use crate::monitors::{MONITOR, add_monitor};
 
 const MBPS: u64 = 1_000_000;
 
@@ -50,7 +51,9 @@ fn take_random_scene(session: &mut Session) {
         (choose_value(session, &[2, 3, 4, 6, 10]), choose_value(session, &[0, 2, 2, 9]));
     let scales = choose_value(session, &[&[0.33, 0.66][..], &[0.15, 0.33, 0.66, 1.0]]);
     let mut tracks = Vec::from_iter(session.manifest.tracks.keys().copied());
-    tracks.iter().for_each(|id| session.get_track_mut(*id).subscriptions.clear());
+    for id in &tracks {
+        session.get_track_mut(*id).subscriptions.retain(|host, _| *host == MONITOR);
+    }
     tracks.retain(|_| session.random.random_bool(share));
     for host in (0..session.parameters.performer_count).map(HostId) {
         tracks.shuffle(&mut session.random);
@@ -73,6 +76,11 @@ fn take_random_scene(session: &mut Session) {
 fn run_show(seed: u64) {
     let mut session = create_show(seed);
     let initial = session.measurements.clone();
+    if seed % 4 == 1 {
+        add_monitor(&mut session);
+        let links = &mut session.get_measurement_mut(MONITOR).links;
+        links.retain(|peer, _| u64::from(peer.0) > seed % 11);
+    }
     for _ in 0..3 {
         for _ in 0..6 {
             let input = session.get_input();

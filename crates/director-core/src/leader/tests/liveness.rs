@@ -228,6 +228,21 @@ fn an_uneven_cut_with_a_bridge_takes_no_host_down() {
     assert_eq!(cluster.count_served_subscriptions(), 8);
 }
 
+#[test]
+fn the_plan_bypasses_an_uneven_cut_within_800_ms_although_idle_links_fail_later() {
+    let mut cluster = Cluster::new(9);
+    for (peers, duration_ms) in [(2..5, 100), (5..8, 700)] {
+        peers.for_each(|second| (0..2).for_each(|first| cluster.cut_link(first, second)));
+        cluster.advance_ms(duration_ms);
+    }
+    let routes = cluster.replica.get_session().plan.streams.values();
+    let route = &routes.last().unwrap().current;
+    for node in route.nodes.iter().filter(|node| (2..8).contains(&node.host.0)) {
+        let mut suppliers = node.parent.into_iter().chain(node.backup);
+        assert!(suppliers.any(|index| route.get_node(index).host.0 >= 2), "{route:?}");
+    }
+}
+
 type Link = (u32, u32);
 
 fn draw_cut_links(random: &mut ChaCha8Rng, host_count: u32) -> Vec<Link> {
