@@ -2,6 +2,7 @@
 
 mod derived_change;
 mod format;
+mod scene_previews;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -23,6 +24,7 @@ pub(super) use self::derived_change::submit_derived_change;
 pub(super) use self::format::format_change;
 pub use self::format::summarize_change;
 use self::format::{format_history, format_manifest, format_operation, format_operations};
+use self::scene_previews::ScenePreviews;
 use super::connection::Connection;
 use super::show_file::{DiffOptions, ShowDiff, ShowFile};
 
@@ -137,6 +139,9 @@ pub(super) struct ChangeReport {
     is_dry_run: bool,
     #[serde(flatten)]
     response: ChangeResponse,
+    /// Only the dry run of a show file has any.
+    #[serde(flatten)]
+    scenes: ScenePreviews,
 }
 
 impl ChangeReport {
@@ -285,7 +290,8 @@ async fn apply_show_file(
     };
     let matches_file =
         change.operations.is_empty() && expected_version.is_none_or(|expected| expected == version);
-    let report = match submit_change(connection, session, change, dry_run).await {
+    let previewed_change = dry_run.then(|| change.clone());
+    let mut report = match submit_change(connection, session, change, dry_run).await {
         // Earlier releases bound the key to the operations, which cannot be computed again. A viewer
         // may not submit anything.
         Err(error)
@@ -298,10 +304,17 @@ async fn apply_show_file(
                 is_repeat: false,
                 is_dry_run: dry_run,
                 response: ChangeResponse { version, ..ChangeResponse::default() },
+                scenes: ScenePreviews::default(),
             }
         }
         result => result?,
     };
+    if let Some(change) = previewed_change.filter(|_| report.response.plan.is_some()) {
+        report.scenes = ScenePreviews::fetch(connection, session, change).await?;
+        if report.response.fits == Some(true) {
+            report.response.fits = report.scenes.find_fit();
+        }
+    }
     Ok(report.compare_with_version(version))
 }
 
@@ -364,6 +377,7 @@ pub(super) async fn submit_change(
             is_repeat: false,
             is_dry_run: dry_run,
             response,
+            scenes: ScenePreviews::default(),
         }),
         Err(ClientError::Problem(problem)) if problem.code == "edits_in_force" => {
             Err(anyhow::Error::new(ClientError::Problem(problem))

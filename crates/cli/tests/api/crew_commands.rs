@@ -112,6 +112,19 @@ async fn a_dry_run_covers_hosts_that_are_not_up() {
     assert_contains(&unknown, "the uplink of 4 of the hosts is unknown");
     assert_contains(&preview_show("uplink = \"10 Mbps\""), "does not fit");
     assert_contains(&preview_show("uplink = \"50 Mbps\""), "the show fits");
+    for (uplink, expected) in [("2", "Scene finale does not fit: 1 shed"), ("50", "the show fits")]
+    {
+        let text = format!(
+            "[hosts.singer]\nuplink = \"{uplink} Mbps\"\n\
+             tracks.camera = {{ kind = \"video\", bitrate = \"6 Mbps\", \
+             renditions = {{ low = \"5 Mbps\" }} }}\n\
+             [hosts.viewer]\n[scenes.finale.viewer]\nsubscriptions = [\"singer/camera\"]\n"
+        );
+        std::fs::write(cluster.directory.path().join("scenes.toml"), text).unwrap();
+        let report = cluster.run_text(&["manifest", "apply", "scenes.toml", "--dry-run"]);
+        assert_contains(&report, expected);
+        assert_eq!(report.contains("the show fits"), uplink == "50");
+    }
 
     wait_until(async || cluster.get_json("plan").await["load"][2].is_object()).await;
     cluster.run_text(&["session", "uninvite", "host-00"]);

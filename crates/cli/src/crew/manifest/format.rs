@@ -55,18 +55,23 @@ pub(super) fn format_manifest(manifest: &ManifestView) -> String {
 }
 
 pub fn format_change(
-    ChangeReport { operations, is_repeat, is_dry_run, response }: &ChangeReport,
+    ChangeReport { operations, is_repeat, is_dry_run, response, scenes }: &ChangeReport,
 ) -> String {
     let (text, version) = (format_operations(operations), response.version);
-    let verdict = if response.fits == Some(true) { "fits" } else { "does not fit" };
+    let verdict = match response.fits {
+        Some(true) => "fits",
+        Some(false) => "does not fit",
+        None => "may not fit",
+    };
     let absent_hosts = format_absent_hosts(response);
     match &response.plan {
         _ if *is_repeat => format!(
             "An earlier attempt with this idempotency key resulted in version {version}. Nothing more was saved."
         ),
         Some(plan) if *is_dry_run => format!(
-            "{text}\n\n{}{}{absent_hosts}Dry run: the show {verdict} the uplinks. Nothing was saved.",
+            "{text}\n\n{}{}{}{absent_hosts}Dry run: the show {verdict} the uplinks. Nothing was saved.",
             format_degradations(&plan.degradations),
+            scenes.format_lines(),
             format_assumptions(&response.assumed_uplinks),
         ),
         _ if operations.is_empty() => text,
