@@ -36,3 +36,7 @@ Reading the estimators, the link clock, the link keys and the driver's code afte
 
 The check now fails when a process that it started ends by itself, and prints the status and the end of its log. It also fails on a panic in any log.
 With `host-03` killed, it reports `host-03 exited unexpectedly: status=SIGKILL`. If the freeze recurs without that message, the process was running; set `PROMISES_OUTPUT_DIRECTORY` to keep the record.
+
+A host now [logs the signal](exit-without-log-line.md) on which it exits. A tester has since seen a paused host exit with status 0 when its shell ended, and this freeze also followed a pause.
+That does not explain it: such a hangup goes to the whole process group, and here only one host stopped. The log of this run is gone, so the cause stays unknown.
+If it recurs, the log ends in a signal's name, an error or a panic; without any of them, the process was killed or still running.

@@ -106,10 +106,10 @@ pub fn wait_for_shutdown_signal() -> io::Result<impl Future<Output = ()> + Send 
     let (mut interrupt, mut terminate) =
         (tokio::signal::windows::ctrl_c()?, tokio::signal::windows::ctrl_close()?);
     Ok(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
+        log_exit_signal(tokio::select! {
+            _ = interrupt.recv() => if cfg!(unix) { "SIGINT" } else { "CTRL_C_EVENT" },
+            _ = terminate.recv() => if cfg!(unix) { "SIGTERM" } else { "CTRL_CLOSE_EVENT" },
+        });
     })
 }
 
@@ -129,10 +129,14 @@ pub fn wait_for_hangup() -> io::Result<impl Future<Output = ()> + Send + 'static
         #[cfg(target_os = "linux")]
         if let Some(mut hangup) = hangup {
             hangup.recv().await;
-            return;
+            return log_exit_signal("SIGHUP");
         }
         std::future::pending().await
     })
+}
+
+fn log_exit_signal(signal: &str) {
+    tracing::info!(signal, "exiting on a signal");
 }
 
 /// Raises the soft limit on open files, often 1,024, to the hard limit.

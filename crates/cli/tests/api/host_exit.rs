@@ -1,5 +1,7 @@
 //! What the directors know of a host's process that has ended without a report.
 
+use std::fs::File;
+use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::json;
@@ -28,11 +30,17 @@ async fn start_guest_process(cluster: &Cluster, launcher: &str, invitation: &str
     command.args(["--uplink-limit=25Mbps", "--listen=127.0.0.1:0", "--invitation", invitation]);
     command.arg("--key-file=trackmesh-host.key");
     command.arg(format!("--api-listen={}", port.address)).current_dir(cluster.directory.path());
+    let log = File::options().create(true).append(true).open(get_log_path(cluster)).unwrap();
+    command.stderr(log).env("TRACKMESH_LOG", "trackmesh=info");
     let process = command.kill_on_drop(true).spawn().unwrap();
     let client =
         HostClient::new(&format!("http://{}", port.address), Secret("unused".into())).unwrap();
     wait_until(async || client.is_ready().await).await;
     process
+}
+
+fn get_log_path(cluster: &Cluster) -> PathBuf {
+    cluster.directory.path().join("guest.log")
 }
 
 fn send_signal(process: &Child, signal: &str) {
@@ -73,6 +81,8 @@ async fn a_hangup_is_an_exit_that_needs_no_confirmation_and_a_kill_is_not() {
         let status = timeout(WAIT_TIMEOUT, process.wait()).await;
         signal_directors("-CONT");
         assert_eq!(status.unwrap().unwrap().success(), signal == "-HUP");
+        let log = std::fs::read_to_string(get_log_path(&cluster)).unwrap();
+        assert_eq!(log.contains("SIGHUP"), signal == "-HUP", "log={log}");
         let _process = start_guest(&cluster, "env", invitation.trim()).await;
         let edit = json!({"track": "guest/camera", "offset_us": 20_000_000, "operation": {"type": "blank"}});
         let (_, body) = cluster.post_body("/v1/sessions/show/edits", edit).await;
