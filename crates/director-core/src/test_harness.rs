@@ -198,6 +198,7 @@ pub fn create_join(index: u32, nonce: u64) -> Hello {
         },
         retained: None,
         started_at: None,
+        process_age_us: 0,
         process_history: Default::default(),
     }
 }

@@ -98,6 +98,7 @@ async fn connect_host(address: SocketAddr, invitation: &str, intent: HelloIntent
         intent,
         retained: None,
         started_at: None,
+        process_age_us: 0,
         process_history: Default::default(),
     };
     socket.send(Message::binary(encode_wire(&HostMessage::Hello(hello.into())))).await.unwrap();

@@ -99,6 +99,8 @@ pub struct Hello {
     pub retained: Option<RetainedState>,
     /// When the process started. Absent until a director has told it the session time.
     pub started_at: Option<SessionTimestamp>,
+    /// How long the process had run when this connection opened. It stands in for `started_at`.
+    pub process_age_us: u64,
     pub process_history: ProcessHistory,
 }
 

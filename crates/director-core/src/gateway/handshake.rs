@@ -1,5 +1,7 @@
 //! Authenticates a `Hello` and finds the incarnation that it joins or resumes.
 
+use std::time::Duration;
+
 use trackmesh_protocol::control::{
     CONTROL_VERSION, Checkpoint, Hello, HelloIntent, MAX_EXITED_PROCESSES, Rejection, RetainedState,
 };
@@ -8,7 +10,38 @@ use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
 use super::MAX_ADDRESSES_PER_HOST;
-use crate::{Action, DirectorState, HostCredentials, MemberChange, MemberUpdate, Session};
+use crate::{
+    Action, CommandError, DirectorState, HostCredentials, MemberChange, MemberUpdate, Session,
+};
+
+/// Bounds the error of the start that a replica derives from the age of a process.
+const MAX_START_ERROR_US: u64 = 1_000_000;
+
+/// Returns the value of `Hello::started_at`, which a first join lacks. Call it before [`prepare_hello`].
+///
+/// `connection_age` counts from before the replica accepted the connection. The host measured its
+/// age after that, so a `Hello` that was delayed does not make the process look newer.
+pub fn estimate_process_start(
+    state: &DirectorState,
+    hello: &Hello,
+    timestamp: SessionTimestamp,
+    connection_age: Duration,
+) -> Option<SessionTimestamp> {
+    if hello.started_at.is_some() || matches!(hello.intent, HelloIntent::Resume(_)) {
+        return hello.started_at;
+    }
+    let (session, host) = authenticate_hello(state, hello, timestamp).ok()?;
+    // The margin keeps the result below the start that this process states in a later join.
+    let age_us = (connection_age.as_micros() as u64 + MAX_START_ERROR_US)
+        .saturating_add(hello.process_age_us);
+    let start_us = timestamp.0.saturating_sub(age_us);
+    let is_superseded = |time_us| {
+        let member = session.members.get(&host);
+        member.is_some_and(|member| member.supersedes_process(Some(SessionTimestamp(time_us))))
+    };
+    let is_ambiguous = is_superseded(start_us) && !is_superseded(start_us + 2 * MAX_START_ERROR_US);
+    (!is_ambiguous).then_some(SessionTimestamp(start_us))
+}
 
 /// Returns the action to commit and apply before [`super::HostConnection::open`], if there is one.
 ///
@@ -92,6 +125,10 @@ pub(super) fn authenticate_hello<'a>(
 ) -> Result<(&'a Session, HostId), Rejection> {
     // One message for both causes, so that it does not reveal which sessions exist.
     let reject = || {
+        // The restore may have lost the invitation, and the host's media continues while it retries.
+        if state.is_restore_unconfirmed() {
+            return Rejection::Unavailable(CommandError::RestoreUnconfirmed.to_string());
+        }
         let reason = "does not exist, or the invitation is unknown or was revoked";
         Rejection::Unauthorized(InvalidValue::new("session", &hello.session, reason).to_string())
     };

@@ -18,7 +18,7 @@ use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 
 pub use self::connection::HostConnection;
-pub use self::handshake::{find_proven_timestamp, prepare_hello};
+pub use self::handshake::{estimate_process_start, find_proven_timestamp, prepare_hello};
 pub use self::signer::CheckpointSigner;
 use crate::SessionId;
 

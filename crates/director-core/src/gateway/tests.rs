@@ -42,6 +42,37 @@ fn a_process_that_joins_again_does_not_replace_one_that_started_later() {
 }
 
 #[test]
+fn a_first_join_does_not_replace_a_process_that_started_clearly_later() {
+    // The joined process is 200 s old. A `Hello` may be delayed, as by a paused replica.
+    for (age_s, delay_s, is_admitted) in
+        [(205, 0, false), (5, 200, false), (200, 1, true), (199, 0, true), (1, 130, true)]
+    {
+        let mut replica = Replica::new(1);
+        let mut join = |nonce, age_s: u64, delay_s| {
+            replica.timestamp.0 += 200 * SECOND_US;
+            let mut hello = Hello { process_age_us: age_s * SECOND_US, ..create_join(0, nonce) };
+            let delay = std::time::Duration::from_secs(delay_s);
+            hello.started_at =
+                estimate_process_start(&replica.state, &hello, replica.timestamp, delay);
+            replica.connect_host(&hello).err()
+        };
+        assert_eq!(join(1, 0, 0), None);
+        let expected = (!is_admitted).then_some(Rejection::Superseded(Incarnation(1)));
+        assert_eq!(join(2, age_s, delay_s), expected, "age_s={age_s} delay_s={delay_s}");
+    }
+}
+
+#[test]
+fn an_unknown_invitation_is_refused_for_good_only_once_a_restore_is_confirmed() {
+    let mut replica = Replica::new(1);
+    replica.state.mark_restored();
+    replica.apply_action(Action::StartGroup { start_id: 1, signer: Default::default() }).unwrap();
+    assert!(matches!(replica.connect_host(&create_join(7, 0)), Err(Rejection::Unavailable(_))));
+    replica.apply_action(Action::ConfirmRestore).unwrap();
+    assert!(matches!(replica.connect_host(&create_join(7, 0)), Err(Rejection::Unauthorized(_))));
+}
+
+#[test]
 fn distant_edits_wait_for_the_publishers_answer_and_a_near_one_does_not() {
     let mut replica = Replica::new(1);
     let mut connection = replica.connect_host(&create_join(0, 1)).unwrap();

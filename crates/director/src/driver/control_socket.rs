@@ -15,7 +15,8 @@ use futures_util::SinkExt;
 use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trackmesh_director_core::{
-    CommandError, DirectorState, HostConnection, RateLimit, find_proven_timestamp, prepare_hello,
+    CommandError, DirectorState, HostConnection, RateLimit, estimate_process_start,
+    find_proven_timestamp, prepare_hello,
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::{
@@ -61,7 +62,8 @@ impl Driver {
     async fn accept_hello(
         &self,
         socket: &mut WebSocket,
-        hello: &Hello,
+        hello: &mut Hello,
+        opened_at: Instant,
     ) -> Result<HostConnection, Rejection> {
         let consensus = &self.inner.consensus;
         if !consensus.get_leadership().is_ready {
@@ -75,6 +77,8 @@ impl Driver {
             Ok(_) => self.read_state(),
             Err(_) => self.read_for_unknown_credential().await.map_err(convert_error)?,
         };
+        hello.started_at =
+            estimate_process_start(&state, hello, self.get_timestamp(), opened_at.elapsed());
         if let Some(action) = prepare_hello(&state, hello, self.get_timestamp())? {
             let _permit = self.wait_for_join_permit(socket).await?;
             self.submit_action(action).await.map_err(convert_error)?;
@@ -142,8 +146,9 @@ fn limit_buffers(upgrade: WebSocketUpgrade) -> WebSocketUpgrade {
 
 async fn upgrade_connection(State(driver): State<Driver>, upgrade: WebSocketUpgrade) -> Response {
     let has_several_sites = driver.inner.consensus.invites_near_hosts();
+    let opened_at = Instant::now();
     let mut response = limit_buffers(upgrade).on_upgrade(async move |mut socket| {
-        if let Err(error) = serve_socket(&driver, &mut socket).await {
+        if let Err(error) = serve_socket(&driver, &mut socket, opened_at).await {
             tracing::debug!("a control connection ended: {error:#}");
         }
     });
@@ -168,7 +173,11 @@ async fn reject_other_release(
     })
 }
 
-async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result<()> {
+async fn serve_socket(
+    driver: &Driver,
+    socket: &mut WebSocket,
+    opened_at: Instant,
+) -> anyhow::Result<()> {
     let mut message = decode(&timeout(HELLO_TIMEOUT, receive_message(socket)).await??)?;
     if let HostMessage::Replicas(list) = message {
         if let Err(rejection) = driver.check_replica_list(&list) {
@@ -176,11 +185,12 @@ async fn serve_socket(driver: &Driver, socket: &mut WebSocket) -> anyhow::Result
         }
         message = decode(&timeout(HELLO_TIMEOUT, receive_message(socket)).await??)?;
     }
-    let HostMessage::Hello(hello) = message else {
+    let HostMessage::Hello(mut hello) = message else {
         bail!("the first message must be Hello");
     };
     // Boxed, so that the task does not keep the memory of this large future.
-    let (rejection, connection) = match Box::pin(driver.accept_hello(socket, &hello)).await {
+    let acceptance = Box::pin(driver.accept_hello(socket, &mut hello, opened_at)).await;
+    let (rejection, connection) = match acceptance {
         Ok(mut connection) => {
             (serve_host(driver, socket, &mut connection).await?, Some(connection))
         }

@@ -35,7 +35,7 @@ use crate::event::{EventSink, HostEvent};
 use crate::publish::{FrameAnnotations, PublishError, PublishReceipt, SubmittedFrame};
 use crate::status::HostStatus;
 
-/// The join of a previous process can be committed after that of its successor. A process that is
+/// The directors admit a first join whose start they cannot order with certainty. A process that is
 /// fenced within this time of its first join therefore joins again, unless the other started later.
 const REJOIN_PERIOD: Duration = Duration::from_secs(120);
 
@@ -76,6 +76,7 @@ impl HostConfig {
             },
             retained: None,
             started_at: None,
+            process_age_us: 0,
             process_history: self.process_history.clone(),
         }
     }
@@ -121,6 +122,7 @@ impl HostCore {
             // After a restore, the repeated join gets another incarnation than the first attempt.
             self.member = None;
             hello.started_at = self.start_timestamp;
+            hello.process_age_us = (now - self.started_at).as_micros() as u64;
             hello.retained = self.previous.as_ref().map(|previous| previous.state.clone());
         }
         self.outputs.director.direct.handle_connected(now, connect_duration, hello);

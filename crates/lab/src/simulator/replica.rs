@@ -8,7 +8,7 @@ use trackmesh_checker::{Event, HostIndex};
 use trackmesh_director_core::{
     ClockReport, CommandError, CommandResult, DirectorState, FloorState, ForwardedReport,
     GroupClock, HostConnection, LeaderPlacement, Notice, RollbackGuard, SessionId, StorageSummary,
-    find_proven_timestamp, prepare_hello,
+    estimate_process_start, find_proven_timestamp, prepare_hello,
 };
 use trackmesh_protocol::control::{DirectorMessage, Hello, HostMessage, HostReport, Rejection};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -30,6 +30,7 @@ pub(super) enum ReplicaInput {
 
 struct Connection {
     id: ConnectionId,
+    opened_at: MonotonicTime,
     /// `None` until the `Hello` is accepted.
     gateway: Option<HostConnection>,
 }
@@ -203,12 +204,15 @@ impl Replica {
         let connection = self.connections.get_mut(&id);
         match (input, connection) {
             (ReplicaInput::Open, _) => {
-                self.connections.insert(id, Connection { id, gateway: None });
+                let opened_at = MonotonicTime(world.now_us);
+                self.connections.insert(id, Connection { id, opened_at, gateway: None });
                 id.send_to_host(world, ConnectionInput::Accepted);
             }
             (_, None) => id.send_to_host(world, ConnectionInput::Closed),
             (ReplicaInput::Close, Some(_)) => _ = self.connections.remove(&id),
-            (ReplicaInput::Message(HostMessage::Hello(hello)), Some(connection)) => {
+            (ReplicaInput::Message(HostMessage::Hello(mut hello)), Some(connection)) => {
+                let age = MonotonicTime(world.now_us) - connection.opened_at;
+                hello.started_at = estimate_process_start(&self.state, &hello, timestamp, age);
                 let is_ready = self.stage == ProcessStage::Ready;
                 match prepare_hello(&self.state, &hello, timestamp) {
                     Ok(Some(join)) if is_ready => {

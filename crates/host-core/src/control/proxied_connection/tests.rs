@@ -22,6 +22,7 @@ fn open_connection() -> ProxiedConnection {
         intent: HelloIntent::Resume(Checkpoint::default()),
         retained: None,
         started_at: None,
+        process_age_us: 0,
         process_history: Default::default(),
     };
     ProxiedConnection::open(NOW, HostId(0), hello, ID.hello_sequence)
