@@ -296,6 +296,8 @@ pub enum MemberChange {
     },
     /// A renewed publisher that is still down reports again, so it can decide edits.
     PublisherAvailable,
+    /// A measurement that changed no route, and that dry runs assume once the host has left.
+    Uplink(crate::state::Uplink),
 }
 
 /// Keeps hosts' addresses out of logs.
@@ -309,6 +311,7 @@ impl std::fmt::Debug for MemberChange {
             Self::PredecessorFenced(ended) => write!(formatter, "PredecessorFenced({ended})"),
             Self::RenewPublisher { ended } => write!(formatter, "RenewPublisher({ended})"),
             Self::PublisherAvailable => write!(formatter, "PublisherAvailable"),
+            Self::Uplink(uplink) => uplink.fmt(formatter),
         }
     }
 }

@@ -12,7 +12,10 @@ use trackmesh_protocol::panic_guard::{PanicError, catch_panic};
 use trackmesh_protocol::plan::{DegradationState, PlanDelta};
 
 use super::Measurements;
-use crate::{Action, Session, SessionId, Uplink};
+use crate::{Action, MemberChange, MemberUpdate, Session, SessionId, Uplink};
+
+/// A smaller change of an estimate is saved only with a plan delta.
+const SAVED_UPLINK_CHANGE_PERCENT: u64 = 10;
 
 #[derive(Debug)]
 pub struct PlanJob {
@@ -35,7 +38,7 @@ pub enum PlanError {
 #[derive(Debug)]
 pub struct PlanOutcome {
     pub session: SessionId,
-    /// `None` if the plan does not change.
+    /// A plan delta, or else new uplinks.
     pub(super) proposal: Option<Action>,
     /// Why the complete planner failed. `proposal` then comes from the fallback, if that succeeded.
     pub(super) error: Option<PlanError>,
@@ -66,11 +69,25 @@ impl PlanJob {
             Some(delta) => delta,
             None => self.compute_delta(planner, &self.measurements)?,
         };
-        Ok(delta.map(|delta| Action::CommitPlan {
-            session: self.session.id,
-            delta,
-            uplinks: self.find_changed_uplinks(),
-        }))
+        let (session, uplinks) = (self.session.id, self.find_changed_uplinks());
+        Ok(match delta {
+            Some(delta) => Some(Action::CommitPlan { session, delta, uplinks }),
+            None => self.create_uplink_updates(uplinks),
+        })
+    }
+
+    /// Saves the estimates that are new or have changed much, as in a connection test without routes.
+    fn create_uplink_updates(&self, uplinks: BTreeMap<HostId, Uplink>) -> Option<Action> {
+        let updates = Vec::from_iter(uplinks.into_iter().filter_map(|(host, uplink)| {
+            let member = &self.session.members[&host];
+            let is_similar = member.uplink.as_ref().is_some_and(|old| {
+                old.estimate_bps.abs_diff(uplink.estimate_bps)
+                    <= old.estimate_bps / 100 * SAVED_UPLINK_CHANGE_PERCENT
+            });
+            let (incarnation, change) = (member.peer.incarnation, MemberChange::Uplink(uplink));
+            (!is_similar).then_some(MemberUpdate { host, incarnation, change })
+        }));
+        (!updates.is_empty()).then_some(Action::UpdateMembers { session: self.session.id, updates })
     }
 
     /// Returns `None` if no uplink estimate is unconfirmed, or if planning for such estimates would

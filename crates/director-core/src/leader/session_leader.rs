@@ -214,7 +214,8 @@ impl SessionLeader {
         if outcome.has_fallback_failed {
             self.schedule.record_failure(now);
         } else {
-            self.schedule.finish_run(now, outcome.proposal.is_some());
+            let has_delta = matches!(outcome.proposal, Some(Action::CommitPlan { .. }));
+            self.schedule.finish_run(now, has_delta);
         }
     }
 

@@ -334,10 +334,17 @@ impl Session {
             {
                 self.renew_publisher(update.host)
             }
+            MemberChange::Uplink(uplink) => {
+                Arc::make_mut(&mut self.members)
+                    .entry(update.host)
+                    .and_modify(|member| member.uplink = Some(uplink.clone()));
+                self.advance_revision();
+            }
             MemberChange::PublisherAvailable => {
                 Arc::make_mut(&mut self.members)
                     .entry(update.host)
                     .and_modify(|member| member.is_publisher_unavailable = false);
+                self.advance_revision();
             }
             MemberChange::Addresses(_)
             | MemberChange::Left(_)

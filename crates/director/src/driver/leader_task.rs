@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::task::{JoinError, JoinSet};
 use trackmesh_director_core::{
-    Action, Command, Leader, LeaderOutput, PLAN_REJECTION_MESSAGE, PlanJob, PlanOutcome,
-    SessionShard,
+    Action, Command, Leader, LeaderOutput, MemberChange, PLAN_REJECTION_MESSAGE, PlanJob,
+    PlanOutcome, SessionShard,
 };
 
 use super::replica_messages::{ShardMessage, broadcast_notices};
@@ -89,7 +89,9 @@ impl LeaderTask {
         if self.proposals.len() >= MAX_PROPOSALS_IN_FLIGHT {
             return;
         }
-        if let Action::UpdateMembers { session, updates } = &action {
+        if let Action::UpdateMembers { session, updates } = &action
+            && updates.iter().any(|update| !matches!(update.change, MemberChange::Uplink(_)))
+        {
             tracing::info!(session_id = %session, ?updates, "proposing a change of host status");
         }
         if let Action::UpdatePool { session, changes } = &action {

@@ -494,3 +494,20 @@ fn failed_runs_keep_the_plan_and_back_off_until_the_manifest_changes() {
     cluster.advance_ms(1100);
     assert_eq!(cluster.count_served_subscriptions(), 5);
 }
+
+#[test]
+fn a_dry_run_assumes_the_uplinks_that_hosts_measured_without_any_route() {
+    let mut replica = Replica::new(2);
+    replica.change_manifest(json!([{"op": "unsubscribe", "host": "h1", "track": "h0/video"}]));
+    let mut cluster = Cluster::from_replica(replica);
+    (0..2).for_each(|index| cluster.start_host(index));
+    cluster.advance_ms(3000);
+    cluster.get_host(0).uplink_estimate_bps = 2_000_000;
+    cluster.advance_ms(3000);
+    (0..2).for_each(|index| cluster.send_report(index, HostReport::Left(Default::default())));
+    cluster.run_leader();
+    let session = cluster.replica.get_session();
+    let preview = preview_change(session, &Measurements::new(), &Default::default(), &false.into());
+    let uplinks = preview.unwrap().assumed_uplinks.into_iter().map(|entry| entry.uplink_bps);
+    assert_eq!(Vec::from_iter(uplinks), [2_000_000, 10_000_000]);
+}
