@@ -57,7 +57,7 @@ impl Session {
         let track = self.manifest.find_track(track_name).ok_or_else(|| {
             InvalidValue::new("track", track_name, "is not a HOST/TRACK of the session")
         })?;
-        self.validate_operation(track, target, &operation)?;
+        self.validate_operation(track, (requested, target), &operation)?;
         if let Some(id) = self.apply_limits(track, target, &operation)? {
             return Ok(Receipt::Edit(id));
         }
@@ -221,22 +221,31 @@ impl Session {
     /// Returns whether the command is valid, and of a type that no rate limit refuses.
     pub(crate) fn is_exempt_edit(&self, track_name: &str, operation: &EditOperation) -> bool {
         operation.is_exempt_from_limits()
-            && (self.manifest.find_track(&self.spell_track(track_name)))
-                .is_some_and(|track| self.validate_operation(track, None, operation).is_ok())
+            && (self.manifest.find_track(&self.spell_track(track_name))).is_some_and(|track| {
+                self.validate_operation(track, (EditTarget::NextFrame, None), operation).is_ok()
+            })
     }
 
     fn validate_operation(
         &self,
         id: TrackId,
-        target: Option<SessionTimestamp>,
+        (requested, target): (EditTarget, Option<SessionTimestamp>),
         operation: &EditOperation,
     ) -> Result<(), InvalidValue> {
         let EditOperation::Clear { edit_id } = *operation else {
             let track = &self.manifest.tracks[&id];
             return operation.validate_for_track(&track.name, track.kind);
         };
+        let min_target = target.unwrap_or_default().max(self.updated_at);
+        let delay_us = match requested {
+            EditTarget::Timestamp(_) => 0,
+            _ => self.manifest.tracks[&id].input.max_delay_ms * 1000,
+        };
         let precedes_clear = |clear: &Edit| {
-            !self.has_quirk(Quirk::SingleClear) && clear.target > target.max(Some(self.updated_at))
+            let delayed_target = SessionTimestamp(min_target.0.saturating_add(delay_us));
+            !self.has_quirk(Quirk::SingleClear) && clear.target > Some(min_target)
+                || !self.has_quirk(Quirk::FinalDelayedClears)
+                    && clear.verdict.effective_target() > Some(delayed_target)
         };
         let reason = match self.edits.find_active(id, edit_id) {
             None => "is not an edit of the track that is pending or in force",

@@ -3,11 +3,12 @@
 use serde_json::{Value, json};
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::control::DirectorMessage;
-use trackmesh_protocol::edit::EditOperation;
+use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::manifest::Bus;
 use trackmesh_protocol::off_air::{Audience, ONGOING, OffAirRecord};
 
 use super::*;
+use crate::EditTarget;
 use crate::test_harness::*;
 
 fn create_session_action(session: &str) -> Action {
@@ -466,5 +467,32 @@ fn a_retry_is_refused_once_its_result_has_expired() {
         let result = replica.apply_action(create_action("0"));
         assert_eq!(result, Err(CommandError::IdempotencyKeyExpired("0".into())));
         assert!(encode_stored(&replica.state) == expected);
+    }
+}
+
+#[test]
+fn a_clear_that_the_input_delay_has_postponed_can_be_brought_forward() {
+    let early = EditTarget::Timestamp(SessionTimestamp(3 * SECOND_US));
+    for (rules_version, delay_ms, target, is_accepted) in [
+        (RulesVersion::V7, 30_000, early, true),
+        (RulesVersion::V7, 500, EditTarget::NextFrame, true),
+        (RulesVersion::V7, 30_000, EditTarget::NextFrame, false),
+        (RulesVersion::V6, 500, early, false),
+    ] {
+        let mut replica = Replica::with_rules(1, rules_version);
+        replica.connect_host(&create_join(0, 0)).unwrap();
+        let mute = replica.submit_edit(None, "h0/audio", EditOperation::Mute).unwrap();
+        let clear = EditOperation::Clear { edit_id: mute.id };
+        let edit =
+            replica.submit_edit_at(None, "h0/audio", clear, EditTarget::NextFrame).unwrap().id;
+        let verdict = Verdict::Accepted { target: SessionTimestamp(31 * SECOND_US) };
+        let settlement =
+            Action::SettleEdit { session: SESSION_ID, edit, verdict, witnesses: vec![] };
+        replica.apply_action(settlement).unwrap();
+        replica.change_manifest(
+            json!([{"op": "set_input_delay", "track": "h0/audio", "max_input_delay_ms": delay_ms}]),
+        );
+        let result = replica.submit_edit_at(None, "h0/audio", clear, target);
+        assert_eq!(result.is_ok(), is_accepted, "{rules_version:?} {delay_ms} {target:?}");
     }
 }

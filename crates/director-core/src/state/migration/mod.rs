@@ -66,6 +66,8 @@ pub(crate) enum Quirk {
     UnreportedBreaks,
     /// The state has no `OffAirRecord`, and a scene's standby entry ends talkback.
     NoOffAirRecord,
+    /// A `clear` is brought forward only before its requested target, which lacks the input delay.
+    FinalDelayedClears,
     /// An unconfirmed restore exposes only the hosts that had joined in the restored state.
     UnlistedLostSubscribers,
     /// A monitor outlives the token that invited it.
@@ -99,6 +101,7 @@ impl RulesVersion {
             | UnwitnessedRevocations => Self::V5,
             NoOffAirRecord
             | UnboundMonitors
+            | FinalDelayedClears
             | UnrecordedGroupStart
             | ImpreciseIncidents
             | UnlistedLostSubscribers => Self::V6,
