@@ -186,7 +186,7 @@ pub(crate) type DeliveredFrames = BTreeMap<Arc<str>, (Incarnation, SessionTimest
 pub(crate) struct Delivery {
     /// What the earlier incarnations of this process delivered.
     pub earlier_frames: DeliveredFrames,
-    /// This host's previous incarnation may have delivered the frames captured before this time.
+    /// This host's previous incarnation may have delivered frames that follow those submitted before this time.
     joined_at: MonotonicTime,
     pub manifest: Arc<Manifest>,
     pub manifest_applied_at: MonotonicTime,
@@ -297,9 +297,14 @@ impl Delivery {
         let is_unsubscribed = self.is_unsubscribed(&segment.route, links.local_host);
         let Some(track) = self.tracks.get_mut(&stream.track) else { return };
         let ended_incarnation = self.ended_incarnations.get(&track.publisher);
+        let input_delay = Duration::from_millis(segment.input_delay_ms.into());
+        let submitted_at = match segment.route.kind {
+            TrackKind::Video => frame.captured_at - input_delay,
+            TrackKind::Audio => frame.captured_at,
+        };
         if track.is_replaced
             || is_unsubscribed
-            || frame.captured_at < self.joined_at
+            || submitted_at < self.joined_at
             || Some(&segment.incarnation) <= ended_incarnation
         {
             return;
@@ -333,7 +338,7 @@ impl Delivery {
         let captured_at = find_earliest_content(
             segment.route.kind,
             [Some(timestamp), track.last_delivered.map(|last| last.timestamp)],
-            Duration::from_millis(segment.input_delay_ms.into()),
+            input_delay,
         );
         let bus = match segment.monitor_hosts.contains(&links.local_host) {
             true => Bus::Monitor,

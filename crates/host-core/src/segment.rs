@@ -31,6 +31,7 @@ pub struct Segment {
     /// The members of the route whose broadcast must not play these frames.
     pub monitor_hosts: Vec<HostId>,
     /// By how much the capture of audio may precede its timestamp. `u32::MAX` if that is unknown.
+    /// For video with several encoders, the same for the submission of a frame.
     pub input_delay_ms: u32,
     /// By planned node, the one-way delay of its link from the publisher. Empty for video.
     pub publisher_delays_ms: Vec<u8>,

@@ -12,6 +12,8 @@ const SLEW_DIVISOR: i64 = 20;
 /// would start late by the lag. A `Welcome` may have waited, and the monotonic clock stops while the
 /// machine is suspended.
 const MAX_SLEWED_LAG_US: i64 = 100_000;
+/// Exceeds the greatest input delay plus the lateness that needs no confirmation.
+const STEP_RETENTION: Duration = Duration::from_secs(70);
 const SAMPLE_COUNT: usize = 16;
 /// A slower exchange is dominated by one-way queueing, so its midpoint means nothing.
 const MAX_SYMMETRIC_ROUND_TRIP_US: i64 = 400_000;
@@ -66,6 +68,8 @@ pub(crate) struct SessionClock {
     gap: Option<UnverifiedGap>,
     reverted_gap: Option<RevertedGap>,
     has_new_gap: bool,
+    /// The time of the latest forward step, and the sum of it and those that closely preceded it.
+    pub last_step: (MonotonicTime, Duration),
 }
 
 impl SessionClock {
@@ -83,6 +87,7 @@ impl SessionClock {
             gap: None,
             reverted_gap: None,
             has_new_gap: false,
+            last_step: (now, Duration::ZERO),
         }
     }
 
@@ -173,7 +178,11 @@ impl SessionClock {
 
         let best = self.find_best_sample().unwrap_or(sample);
         self.start_offset_us = self.get_slewed_offset(now);
-        if sample.lower_us.saturating_sub(self.start_offset_us) > MAX_SLEWED_LAG_US {
+        let lag_us = sample.lower_us.saturating_sub(self.start_offset_us);
+        if lag_us > MAX_SLEWED_LAG_US {
+            let (stepped_at, sum) = self.last_step;
+            let sum = if now - stepped_at < STEP_RETENTION { sum } else { Duration::ZERO };
+            self.last_step = (now, sum + Duration::from_micros(lag_us.cast_unsigned()));
             self.start_offset_us = sample.lower_us;
         }
         self.handle_timeout(now);

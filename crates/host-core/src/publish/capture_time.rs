@@ -12,6 +12,7 @@ use trackmesh_protocol::time::SessionTimestamp;
 
 use super::track::PublishedTrack;
 use super::{PublishError, SubmittedFrame};
+use crate::delivery::Delivery;
 
 /// Later input waits for a confirmation or the end of its initial burst. Its lateness enters no
 /// verdict, which would be final, and brings back no `mask`.
@@ -48,14 +49,17 @@ impl PublishedTrack {
         match (self.descriptor.kind, frame.annotations.capture_time) {
             (TrackKind::Video, _) => Duration::ZERO,
             (_, CaptureTime::Unverified) => Duration::from_millis(u32::MAX.into()),
-            _ => self.get_margin(frame).saturating_add(compute_lateness(frame) + frame.clock_lead),
+            _ => self
+                .compute_clock_margin(frame)
+                .saturating_add(compute_lateness(frame) + frame.clock_lead),
         }
     }
 
-    /// Fails, so that the crew is told, if the input's delay keeps `frame` off a program for long.
+    /// Fails, so that the crew is told, if the input's delay keeps `frame` off a program, or out of a
+    /// recording, for long.
     pub fn check_programs(
         &self,
-        record: &OffAirRecord,
+        Delivery { off_air: record, manifest, .. }: &Delivery,
         frame: &SubmittedFrame,
     ) -> Result<(), PublishError> {
         let error = match frame.annotations.capture_time {
@@ -70,7 +74,25 @@ impl PublishedTrack {
         let audiences = programs.map(|(host, _)| Audience::Subscriber(*host));
         let mut ends =
             audiences.chain([Audience::Publisher]).flat_map(|it| record.find_end(self.id, it));
-        if ends.any(|end| (captured_at..ONGOING).contains(&end)) { Err(error) } else { Ok(()) }
+        let host = manifest.hosts.get(&self.descriptor.publisher);
+        let is_unrecorded = host.is_some_and(|host| host.take_number.is_some())
+            && record.is_talkback(self.id, captured_at)
+            && !record.is_talkback(self.id, ONGOING);
+        if is_unrecorded || ends.any(|end| (captured_at..ONGOING).contains(&end)) {
+            Err(error)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Adds a step of the session clock that may have followed the capture.
+    fn compute_clock_margin(&self, frame: &SubmittedFrame) -> Duration {
+        let (margin, (step_age, step)) = (self.get_margin(frame), frame.clock_step);
+        if step_age < margin.saturating_add(compute_lateness(frame)) {
+            margin + step
+        } else {
+            margin
+        }
     }
 
     fn get_margin(&self, frame: &SubmittedFrame) -> Duration {
@@ -91,7 +113,7 @@ impl PublishedTrack {
     }
 
     pub fn compute_earliest_capture(&self, frame: &SubmittedFrame) -> SessionTimestamp {
-        let margin_us = self.get_margin(frame).as_micros() as u64;
+        let margin_us = self.compute_clock_margin(frame).as_micros() as u64;
         SessionTimestamp(compute_earliest_arrival(frame).0.saturating_sub(margin_us))
     }
 

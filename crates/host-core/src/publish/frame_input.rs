@@ -85,7 +85,7 @@ impl PublishedTrack {
             context.links.events.queue.extend(self.request_encoder_keyframe(now, input));
         }
         context.links.events.counters.published_frames += 1;
-        self.check_programs(&context.relay.delivery.off_air, submitted)?;
+        self.check_programs(&context.relay.delivery, submitted)?;
         let (incarnation, warning) = (context.incarnation, self.find_warning(now, input));
         Ok(PublishReceipt {
             incarnation,
@@ -208,13 +208,20 @@ impl PublishedTrack {
         let is_silent = submitted.annotations.is_silent
             && self.descriptor.kind == TrackKind::Audio
             && !edits.removes_payload();
+        let lead = Duration::from_micros(timestamp.0.saturating_sub(submitted.session_time.0));
+        // The frame waits for its timestamp, while another encoder's later ones may leave.
+        let may_be_overtaken =
+            (1..self.streams.len()).any(|index| self.has_encoder(context.links.now, index));
+        let input_delay = match self.descriptor.kind == TrackKind::Video && may_be_overtaken {
+            true => lead,
+            false => self.compute_audio_input_delay(submitted),
+        };
         Ok(AdmittedFrame {
             timestamp,
             captured_at,
-            input_delay: self.compute_audio_input_delay(submitted),
+            input_delay,
             submitted_at: context.links.now,
-            due_at: context.links.now
-                + Duration::from_micros(timestamp.0.saturating_sub(submitted.session_time.0)),
+            due_at: context.links.now + lead,
             edit_version,
             edits,
             is_held,

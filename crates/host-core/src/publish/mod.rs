@@ -113,6 +113,8 @@ pub(crate) struct SubmittedFrame<'a> {
     pub session_time: SessionTimestamp,
     /// How far `session_time` is known to be ahead of the directors' clock.
     pub clock_lead: Duration,
+    /// The age and the size of the session clock's latest forward step.
+    pub clock_step: (Duration, Duration),
     /// Whether peers may still report earlier timestamps that exceed this frame's. It is then not sent.
     pub is_held: bool,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::limits::MAX_FRAME_BYTES;
-use trackmesh_protocol::manifest::Bus;
+use trackmesh_protocol::manifest::{Bus, TrackKind};
 use trackmesh_protocol::off_air::Audience;
 use trackmesh_protocol::route::{Route, compute_transfer_bytes, estimate_signaling_bps};
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
@@ -164,7 +164,7 @@ impl PublishedStream {
                 || segment
                     .input_delay_ms
                     .checked_sub(input_delay_ms)
-                    .is_none_or(|it| it > INPUT_DELAY_STEP_MS)
+                    .is_none_or(|it| it > INPUT_DELAY_STEP_MS && route.kind == TrackKind::Audio)
                 || now - *last_frame_at > SEGMENT_IDLE_TIME
         });
         let (segment, last_frame_at) = self.segment.get_or_insert_with(|| {

@@ -35,6 +35,8 @@ pub struct Host {
 
 pub struct Cluster {
     pub now: MonotonicTime,
+    /// Added to the director's clock.
+    pub clock_step_us: u64,
     pub state: DirectorState,
     pub hosts: Vec<Host>,
     /// `None` during an outage.
@@ -56,6 +58,7 @@ impl Cluster {
     pub fn new() -> Self {
         let mut cluster = Self {
             now: MonotonicTime(0),
+            clock_step_us: 0,
             state: DirectorState::default(),
             hosts: Vec::new(),
             leader: None,
@@ -75,7 +78,7 @@ impl Cluster {
     }
 
     pub fn get_timestamp(&self) -> SessionTimestamp {
-        SessionTimestamp(1_800_000_000_000_000 + self.now.0 as u64)
+        SessionTimestamp(1_800_000_000_000_000 + self.now.0 as u64 + self.clock_step_us)
     }
 
     pub fn get_session(&self) -> &Session {

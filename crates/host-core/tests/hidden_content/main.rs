@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
 use trackmesh_director_core::{Action, Command, DirectorState, EditTarget};
-use trackmesh_host_core::CaptureTime;
+use trackmesh_host_core::{CaptureTime, PublishError};
 use trackmesh_protocol::codec::{decode, encode_stored};
 use trackmesh_protocol::edit::EditOperation;
 
@@ -247,4 +247,32 @@ fn a_break_ends_when_its_change_is_saved_and_not_when_it_was_proposed() {
         show.run_for(4_000);
         assert_eq!(show.count_aired_frames(VOICE), [10; _], "is_snapshot={is_snapshot}");
     }
+}
+
+#[test]
+fn a_forward_step_of_the_clock_shortens_no_input_delay() {
+    let show = &mut Show::new(BOUNDED, BOUNDED);
+    show.change_manifest([json!({"op": "start_break"})]);
+    submit_edit(show, CAMERA, EditOperation::Blank);
+    show.run_for(4_000);
+    show.change_manifest([json!({"op": "end_break"})]);
+    clear_edits(show, CAMERA);
+    show.run_for(100);
+    show.cluster.clock_step_us = 10_000_000;
+    show.run_for(5_000);
+    assert_eq!([VOICE, CAMERA].map(|encoder| show.count_aired_frames(encoder)), [[10; _]; 2]);
+}
+
+#[test]
+fn an_unverified_encoder_is_told_when_ended_talkback_keeps_it_out_of_a_recording() {
+    let mut show = Show::new(UNVERIFIED, STATED);
+    let removals =
+        ["h1", "h2"].map(|host| json!({"op": "unsubscribe", "host": host, "track": "h0/voice"}));
+    show.change_manifest([1, 2].map(|index| show.build_subscription(VOICE, index, "monitor")));
+    show.change_manifest(removals);
+    show.run_for(12_000);
+    assert_eq!(show.encoders[VOICE].last_error, None);
+    assert!(show.change_manifest([json!({"op": "start_recording", "host": "h0"})]));
+    assert_eq!(show.count_aired_frames(VOICE), [10, 0, 0, 0]);
+    assert_eq!(show.encoders[VOICE].last_error, Some(PublishError::UnverifiedInput));
 }

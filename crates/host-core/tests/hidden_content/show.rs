@@ -9,7 +9,7 @@ use trackmesh_host_core::{CaptureTime, FrameAnnotations, PublishError};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::manifest::{Bus, Manifest, Track, TrackKind};
-use trackmesh_protocol::time::SessionTimestamp;
+use trackmesh_protocol::time::MonotonicTime;
 
 use crate::cluster::{Cluster, Fault, HOST_COUNT, TICK_MS};
 
@@ -38,7 +38,7 @@ pub const UNVERIFIED: Input =
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Capture {
     encoder: usize,
-    timestamp: SessionTimestamp,
+    captured_at: MonotonicTime,
     manifest_version: u64,
     is_edited: bool,
     /// By audience.
@@ -51,6 +51,8 @@ pub struct Encoder {
     pub kind: TrackKind,
     pub input: Input,
     queue: VecDeque<Capture>,
+    /// That of the latest frame.
+    pub last_error: Option<PublishError>,
     /// By audience, the frames with content that it has had.
     pub aired_counts: [usize; RECORDER + 1],
 }
@@ -75,6 +77,7 @@ impl Show {
             kind,
             input,
             queue: VecDeque::new(),
+            last_error: None,
             aired_counts: [0; _],
         });
         let log = vec![format!("voice={voice:?} camera={camera:?}")];
@@ -150,16 +153,22 @@ impl Show {
         let is_off_air = std::array::from_fn(|audience| {
             track.is_some_and(|id| is_off_air(manifest, &manifest.tracks[&id], audience))
         });
-        Capture { encoder, timestamp, manifest_version: manifest.version, is_edited, is_off_air }
+        Capture {
+            encoder,
+            captured_at: self.cluster.now,
+            manifest_version: manifest.version,
+            is_edited,
+            is_off_air,
+        }
     }
 
     fn run_encoder(&mut self, index: usize) {
         let capture = self.capture_frame(index);
-        let (now, timestamp, host) =
-            (self.cluster.now, capture.timestamp, &mut self.cluster.hosts[0]);
-        let Encoder { track, input, queue, .. } = &mut self.encoders[index];
+        let (now, host) = (self.cluster.now, &mut self.cluster.hosts[0]);
+        let Encoder { track, input, queue, last_error, .. } = &mut self.encoders[index];
         queue.push_back(capture);
-        let is_due = |it: &mut Capture| it.timestamp.0 + input.delay_ms * 1000 <= timestamp.0;
+        let is_due =
+            |it: &mut Capture| now - it.captured_at >= Duration::from_millis(input.delay_ms);
         let Some(capture) = queue.pop_front_if(is_due) else { return };
         if host.fault == Some(Fault::Pause) {
             return;
@@ -175,8 +184,9 @@ impl Show {
         host.core.set_local_readers(true);
         let result =
             host.core.publish_annotated_frame(now, track, None, metadata, &payload, &annotations);
+        *last_error = result.err();
         assert!(
-            index != SCREEN || result != Err(PublishError::UnverifiedInput),
+            index != SCREEN || *last_error != Some(PublishError::UnverifiedInput),
             "a track that was never hidden is withheld: {:#?}",
             self.log
         );

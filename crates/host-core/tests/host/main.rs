@@ -26,6 +26,7 @@ mod reconnect_policy;
 mod rejoin;
 mod renewals;
 mod repair;
+mod restarted_subscriber;
 mod scheduling;
 mod session;
 mod stage;
