@@ -298,12 +298,23 @@ impl Publisher {
     }
 
     pub(crate) fn set_ingest_annotations(&mut self, frame: &TrackFrame) {
+        // The pattern names every field, so that a new one cannot be left out.
+        let TrackFrame {
+            added_delay,
+            is_verified,
+            stale_reference_age,
+            is_recovery_point,
+            quarter_turns,
+            timestamp: _,
+            keyframe: _,
+            payload: _,
+        } = *frame;
         let next = self.annotations.get_mut();
-        (next.added_delay, next.quarter_turns) = (frame.added_delay, frame.quarter_turns);
-        next.is_recovery_point = frame.is_recovery_point;
-        next.stale_reference_age = frame.stale_reference_age;
+        (next.added_delay, next.quarter_turns) = (added_delay, quarter_turns);
+        (next.is_recovery_point, next.stale_reference_age) =
+            (is_recovery_point, stale_reference_age);
         next.capture_time =
-            if frame.is_verified { CaptureTime::Bounded } else { CaptureTime::Unverified };
+            if is_verified { CaptureTime::Bounded } else { CaptureTime::Unverified };
     }
 
     /// See [`FrameAnnotations::is_opaque`].

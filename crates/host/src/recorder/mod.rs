@@ -9,14 +9,14 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
-use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
 use trackmesh_media::ingest::TrackTarget;
 use trackmesh_protocol::api::{RecordingState, RecordingStatus};
 use trackmesh_protocol::ids::TrackId;
 
 use self::file_names::build_directory_name;
-use self::segment_writer::WriterState;
+use self::segment_writer::{WriterState, WriterThreads};
 use self::track_recorder::TrackRecording;
 use crate::handle::{HostError, HostHandle};
 
@@ -26,13 +26,13 @@ const FINISH_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct RecorderTask {
     task: AbortOnDropHandle<Result<(), HostError>>,
-    writer_threads: TaskTracker,
+    writer_threads: WriterThreads,
 }
 
 impl RecorderTask {
     /// Writes each take to a subdirectory of `root_directory`, until the host stops.
     pub fn start(host: HostHandle, root_directory: PathBuf) -> Self {
-        let writer_threads = TaskTracker::new();
+        let writer_threads = WriterThreads::default();
         let task = tokio::spawn(run_recorder(host, root_directory, writer_threads.clone()));
         Self { task: AbortOnDropHandle::new(task), writer_threads }
     }
@@ -40,10 +40,9 @@ impl RecorderTask {
     /// Stops recording, and waits until the queued media is on disk. Call it before the process exits.
     pub async fn finish_files(self) {
         drop(self.task);
-        self.writer_threads.close();
-        if timeout(FINISH_TIMEOUT, self.writer_threads.wait()).await.is_err() {
+        if !self.writer_threads.wait_until_finished(FINISH_TIMEOUT).await {
             tracing::warn!(
-                "the end of a recording was not written within timeout={FINISH_TIMEOUT:?}"
+                "the end of a recording is lost, because the disk took nothing for timeout={FINISH_TIMEOUT:?}"
             );
         }
     }
@@ -55,13 +54,13 @@ struct Recorder {
     /// By take and track.
     recordings: BTreeMap<(u64, TrackId), TrackRecording>,
     status: RecordingStatus,
-    writer_threads: TaskTracker,
+    writer_threads: WriterThreads,
 }
 
 async fn run_recorder(
     host: HostHandle,
     root_directory: PathBuf,
-    writer_threads: TaskTracker,
+    writer_threads: WriterThreads,
 ) -> Result<(), HostError> {
     let mut recorder = Recorder {
         host,
@@ -170,7 +169,7 @@ mod tests {
 
     #[tokio::test]
     async fn the_queued_media_is_written_before_an_exit() {
-        let (directory, writer_threads) = (tempfile::tempdir().unwrap(), TaskTracker::new());
+        let (directory, writer_threads) = (tempfile::tempdir().unwrap(), WriterThreads::default());
         let mut options = WriterOptions::new(directory.path().into(), "camera".into());
         options.reserved_bytes = 0;
         let mut writer = SegmentWriter::start(options, &writer_threads);

@@ -10,7 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 use trackmesh_media::output::OutputChunk;
@@ -31,6 +31,28 @@ pub(super) enum WriterState {
 }
 
 pub(super) type SharedState = Arc<Mutex<WriterState>>;
+
+/// The threads of all writers.
+#[derive(Clone, Default)]
+pub(super) struct WriterThreads {
+    tracker: TaskTracker,
+    /// Signals each chunk that has left a queue.
+    progress: Arc<Notify>,
+}
+
+impl WriterThreads {
+    /// Waits until all files are closed. Returns false if no chunk is written for `idle_timeout`.
+    pub async fn wait_until_finished(&self, idle_timeout: Duration) -> bool {
+        self.tracker.close();
+        loop {
+            tokio::select! {
+                () = self.tracker.wait() => return true,
+                () = self.progress.notified() => {}
+                () = tokio::time::sleep(idle_timeout) => return false,
+            }
+        }
+    }
+}
 
 pub(super) struct WriterOptions {
     directory: PathBuf,
@@ -67,12 +89,17 @@ pub(super) struct SegmentWriter {
 
 impl SegmentWriter {
     /// `threads` tracks the thread until it has closed its file.
-    pub fn start(options: WriterOptions, threads: &TaskTracker) -> Self {
+    pub fn start(options: WriterOptions, threads: &WriterThreads) -> Self {
         let (writer, receiver) = Self::create(options.queue_bytes);
-        let (state, token) = (writer.state.clone(), threads.token());
+        let (state, token) = (writer.state.clone(), threads.tracker.token());
+        let progress = threads.progress.clone();
         let thread = std::thread::Builder::new().name("recorder".into());
         let run_thread = move || {
-            write_segments(&options, receiver, &state);
+            write_segments(
+                &options,
+                receiver.into_iter().inspect(|_| progress.notify_one()),
+                &state,
+            );
             drop(token);
         };
         if let Err(error) = thread.spawn(run_thread) {
@@ -130,7 +157,7 @@ impl SegmentWriter {
 
 fn write_segments(
     options: &WriterOptions,
-    queue: mpsc::Receiver<QueuedChunk>,
+    queue: impl IntoIterator<Item = QueuedChunk>,
     state: &SharedState,
 ) {
     let mut segment: Option<Segment> = None;
@@ -243,6 +270,21 @@ mod tests {
     fn create_options(directory: &tempfile::TempDir) -> WriterOptions {
         let options = WriterOptions::new(directory.path().join("take"), "camera".into());
         WriterOptions { queue_bytes: 20, reserved_bytes: 0, ..options }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_exit_waits_for_a_slow_disk_but_not_for_a_hung_one() {
+        for (interval_s, expected) in [(9, true), (11, false)] {
+            let threads = WriterThreads::default();
+            let progress = threads.progress.clone();
+            threads.tracker.spawn(async move {
+                for _ in 0..5 {
+                    tokio::time::sleep(Duration::from_secs(interval_s)).await;
+                    progress.notify_one();
+                }
+            });
+            assert_eq!(threads.wait_until_finished(Duration::from_secs(10)).await, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+use tokio_util::task::AbortOnDropHandle;
 use trackmesh_media::output::{MpegTsOutput, WithholdReason};
 use trackmesh_protocol::manifest::{Track, TrackKind};
 use trackmesh_protocol::time::MonotonicTime;
 
 use super::file_names::{SOURCE_FORMAT_SUFFIX, build_file_prefix};
 use super::keyframe_need::{KeyframeNeed, KeyframeSupplier, KeyframeUrgency};
-use super::segment_writer::{SegmentWriter, SharedState, WriterOptions, WriterState};
+use super::segment_writer::{
+    SegmentWriter, SharedState, WriterOptions, WriterState, WriterThreads,
+};
 use crate::driver::Call;
 use crate::handle::HostHandle;
 use crate::output::{OutputStep, SourceOutput, select_payload};
@@ -38,7 +40,7 @@ struct TrackRecorder {
     host: HostHandle,
     track: Track,
     directory: PathBuf,
-    writer_threads: TaskTracker,
+    writer_threads: WriterThreads,
     writer: SegmentWriter,
     withholding: Arc<Mutex<Withholding>>,
     keyframe_need: Option<KeyframeNeed>,
@@ -52,7 +54,7 @@ impl TrackRecording {
         host: &HostHandle,
         directory: PathBuf,
         track: &Track,
-        threads: &TaskTracker,
+        threads: &WriterThreads,
     ) -> Self {
         let options = WriterOptions::new(directory.clone(), build_file_prefix(&track.name));
         let recorder = TrackRecorder {

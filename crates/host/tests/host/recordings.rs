@@ -119,6 +119,8 @@ async fn a_failed_recording_asks_for_the_keyframe_with_which_it_resumes() {
     let take = Take::start().await;
     std::fs::write(take.get_root_directory(), "").unwrap();
     let (mut camera, _recorder) = (take.open_publisher("camera").await, take.start_recorder());
+    // The media stage, which is absent here, would ask for keyframes too.
+    camera.declare_opaque_payloads();
     let mut needs_keyframe = true;
     for expected in [RecordingState::Failed, RecordingState::Recording] {
         repeat_until(async || {
