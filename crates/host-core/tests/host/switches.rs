@@ -150,6 +150,21 @@ fn only_a_host_that_draws_the_source_makes_the_stage_replace_it() {
     }
 }
 
+/// A recording is one of these readers.
+#[test]
+#[should_panic(expected = "the stage's pictures replace the source")]
+fn known_issue_a_joining_viewer_replaces_source_pictures_for_the_own_readers_of_a_host() {
+    let mut show = Show::without_routes(3, false);
+    draw_camera(&mut show.network, 1);
+    show.network.hosts[0].core.set_local_readers(true);
+    show.publish_until(5);
+    send_chains(&mut show.network, [&[1], &[2]]);
+    show.publish_until(13);
+    let is_encoded = |event: &HostEvent| matches!(event, HostEvent::FramePublished(frame) if frame.payload.ends_with(b"e"));
+    let has_encoded = show.network.hosts[0].events.iter().any(is_encoded);
+    assert!(!has_encoded, "the stage's pictures replace the source");
+}
+
 #[test]
 fn a_host_that_draws_its_own_track_gets_a_keyframe_with_the_next_picture() {
     let mut show = Show::start(false);
