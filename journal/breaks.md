@@ -48,7 +48,7 @@ Input that is unverified, or over 10 s late, would stay on the monitor bus witho
 An independent tester (a model) found that an output which started during a break had no audio stream, and ffmpeg ignored the one that appeared later.
 An output now gets monitor audio as a `mute` leaves it, with its format and without its content.
 
-**What remains.** Delay beyond the stated bound, as for edits. Talkback is not covered if both its ends restart within that bound after it moves to the program.
+**Superseded** by [one record of what was hidden](off-air-record.md), which also covers a restart of both ends. Delay beyond the stated bound remains, as for edits.
 
 ## A restore
 

@@ -71,3 +71,5 @@ was hidden, and a track that is added within 10 s starts as if a `blank` had bee
 
 A model that did not write this decoded the pictures of real processes with x264's defaults. No hidden picture aired with one change or two, twice in a row, under a mask, just after a `clear`,
 or over UDP, and about 150 later ones did in each case. A UDP encoder did not move to a track of another name.
+
+**Superseded** by [one record of what was hidden](off-air-record.md), which keeps a removed track for longer than 10 s.

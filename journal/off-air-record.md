@@ -25,6 +25,8 @@ The publisher labels segments and its own frames from it, and a receiver checks 
 A removed track stays by name. The same name inherits it at any time, and another name of that host and kind for 70 s, the greatest input delay plus the greatest unconfirmed lateness.
 After a restore, each host reports its entries by name.
 
+The property test now passes 2,100 seeds. Three of the first 1,100 failed in the test itself, which read a host's manifest version after the host had caught up.
+
 ## Options
 
 These were decided by reading, unless a row says otherwise.
@@ -37,6 +39,7 @@ These were decided by reading, unless a row says otherwise.
 | Only the time at which a host applies the change | A paused host's clock stands still, and a restarted one never applied it |
 | Only the time of the command | Built first. That is the time of the proposal, which [can precede the commit by seconds](bugs/late-commit-airs-end-of-break.md). A host takes the later of both |
 | Hosts add their clock's lead to the stored ends | A receiver that leads by an hour would silence others for an hour. The publisher subtracts its lead from each capture time |
+| Session time alone measures the delay | Built first. [A forward step of the clock](bugs/clock-step-airs-end-of-break.md) canceled it |
 | A host keeps its copy across a rejoin | After a restore with a slow clock, its ends would lie in the future. The directors bound a report by their own time |
 | Seed the record from the old `hidden_until` | Replicas would need the old code to agree on it. It mattered for 10 s, less than an upgrade of directors and hosts takes |
 | The director appends a `subscribe` after a take with a standby entry | It would have to evaluate each prefix of the change. One flag of `apply_with_rules` keeps old entries as they were |
