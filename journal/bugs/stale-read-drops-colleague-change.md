@@ -4,8 +4,8 @@
 
 **Cause.** They computed operations from a manifest, and did not state its version.
 
-**Fix.** One function submits every such change with `expected_version`, and derives it again after a conflict, until `--timeout`. A refusal is stored with its idempotency key, so each further attempt hashes the previous key; a repeated command follows the same chain to the saved result. Failing at the first conflict, as `apply` does, was rejected because these commands are pressed in mid-show.
+**Fix.** One function submits every such change with the subscriptions that it has read, and derives it again after a conflict, until `--timeout`. A refusal is stored with its idempotency key, so each further attempt hashes the previous key; a repeated command follows the same chain to the saved result. Failing at the first conflict, as `apply` does, was rejected because these commands are pressed in mid-show.
 
 **Test.** `commands_that_read_before_they_write_keep_a_concurrent_change`.
 
-**Cost.** Two more round trips for each conflict. A session that changes more often than once per round trip can make the command time out; nothing is saved then.
+**Cost.** Two more round trips for each conflict. The API has one more precondition, `expected_subscriptions`. [The whole version](talk-stop-starves-under-changes.md) was too strict.

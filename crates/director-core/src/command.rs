@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trackmesh_protocol::api::ExpectedSubscription;
 use trackmesh_protocol::change::ChangeError;
 use trackmesh_protocol::control::{
     Checkpoint, FenceConfirmation, FinalTimestamps, InstanceId, ProcessHistory, Rejection,
@@ -256,6 +257,9 @@ pub struct CrewRequest {
     /// See `ChangeRequest::end_edits`.
     #[serde(default)]
     pub end_edits: bool,
+    /// See `ChangeRequest::expected_subscriptions`.
+    #[serde(default)]
+    pub expected_subscriptions: Vec<ExpectedSubscription>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -383,6 +387,10 @@ pub enum CommandError {
          until an administrator runs `trackmesh director confirm-restore`"
     )]
     RestoreUnconfirmed,
+    #[error(
+        "the subscription of host={host:?} to track={track:?} differs from expected_subscriptions"
+    )]
+    SubscriptionConflict { host: String, track: String },
 }
 
 impl CommandError {

@@ -53,6 +53,7 @@ pub fn preview_change(
 ) -> Result<Preview, CommandError> {
     let &ChangeRequest { ref operations, expected_version, keep_edits, end_edits, .. } = change;
     session.validate_creation_time(change.expected_created_at_us)?;
+    session.validate_subscriptions(&change.expected_subscriptions)?;
     let is_current = expected_version.is_none_or(|version| version == session.manifest.version);
     let manifest = if operations.is_empty() && is_current {
         Manifest::clone(&session.manifest)

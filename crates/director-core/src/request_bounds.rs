@@ -1,5 +1,6 @@
 //! Bounds the texts that a request of the crew adds to the log.
 
+use trackmesh_protocol::limits::MAX_OPERATIONS_PER_CHANGE;
 use trackmesh_protocol::name::{validate_spelling_length, validate_track_length};
 use trackmesh_protocol::validation::{InvalidValue, validate_range};
 
@@ -46,6 +47,12 @@ impl Action {
 fn validate_request(request: &CrewRequest) -> Result<(), InvalidValue> {
     validate_spelling_length("session", &request.session)?;
     request.idempotency_key.iter().try_for_each(|key| validate_key_length(key))?;
+    let expected = &request.expected_subscriptions;
+    validate_range("expected_subscriptions.length", expected.len(), 0..=MAX_OPERATIONS_PER_CHANGE)?;
+    for entry in expected {
+        validate_spelling_length("expected_subscriptions.host", &entry.host)?;
+        validate_track_length("expected_subscriptions.track", &entry.track)?;
+    }
     let fingerprint_bytes = request.fingerprint.as_ref().map_or(0, String::len);
     validate_range("fingerprint.length", fingerprint_bytes, 0..=MAX_KEY_BYTES)
 }

@@ -173,14 +173,16 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
             Some(completed) = attempts.next() => completed,
             () = sleep_until(clock.to_instant(policy.poll_timeout())) => continue,
         };
+        if outcome.is_ok() {
+            replicas.record_answer(replicas.is_retired(&url));
+        }
         let result = match outcome {
             // The list stops a replica that has returned to an image from before its retirement.
             Ok(mut connection) if !replicas.is_eligible(&url) => {
                 send_replica_list(&mut connection.socket, &replicas).await.ok();
-                Err(anyhow!("the replica is retired, and a current one has answered recently"))
+                Err(anyhow!("the replica is retired, and the current ones may still answer"))
             }
             Ok(mut connection) => {
-                let is_retired = replicas.is_retired(&url);
                 attempts.clear();
                 policy.handle_connected(clock.now());
                 has_several_sites |= connection.has_several_sites;
@@ -198,9 +200,6 @@ async fn maintain_connection(replicas: KnownReplicas, events: mpsc::Sender<TaskE
                         return;
                     }
                 };
-                if !is_retired {
-                    replicas.record_contact();
-                }
                 let current = replicas.list_control_urls();
                 if current.urls != urls {
                     DirectorUrls { urls, pin } = current;

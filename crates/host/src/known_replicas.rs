@@ -15,9 +15,11 @@ use url::Url;
 
 use crate::director_link::parse_control_urls;
 
-/// A restore at retired addresses may be a drill. It counts only once no listed replica has answered
-/// for this time, which exceeds a restart of the group.
+/// A restore at retired addresses may be a drill. It counts only once it has answered for this time
+/// while no listed replica has, which exceeds a restart of the group.
 const RETIRED_REPLICA_DELAY: Duration = Duration::from_secs(10);
+/// Exceeds the time between two attempts at one replica. A longer gap may be this host's own outage.
+const MAX_ANSWER_INTERVAL: Duration = Duration::from_secs(8);
 
 #[derive(Serialize, Deserialize)]
 struct StoredList {
@@ -34,7 +36,8 @@ struct Shared {
     file: Option<PathBuf>,
     list: Mutex<Option<ReplicaList>>,
     write_lock: Mutex<()>,
-    last_contact: Mutex<Instant>,
+    /// The first and the latest answer of retired replicas, since a listed one has answered.
+    retired_answers: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl KnownReplicas {
@@ -51,8 +54,8 @@ impl KnownReplicas {
             })
             .map(|stored| stored.list);
         let (invitation, list) = (invitation.clone(), Mutex::new(list));
-        let (write_lock, last_contact) = (Mutex::default(), Mutex::new(Instant::now()));
-        Ok(Self(Arc::new(Shared { invitation, file, list, write_lock, last_contact })))
+        let (write_lock, retired_answers) = Default::default();
+        Ok(Self(Arc::new(Shared { invitation, file, list, write_lock, retired_answers })))
     }
 
     pub fn list_base_urls(&self) -> Vec<String> {
@@ -69,9 +72,16 @@ impl KnownReplicas {
 
     /// Omits the retired replicas, unless the listed ones are unreachable.
     pub(crate) fn list_eligible_urls(&self) -> Vec<String> {
-        let last_contact = *self.0.last_contact.lock().unwrap_or_else(PoisonError::into_inner);
-        (self.find_listed_urls().filter(|_| last_contact.elapsed() < RETIRED_REPLICA_DELAY))
-            .unwrap_or_else(|| self.list_base_urls())
+        let answers = *self.0.retired_answers.lock().unwrap_or_else(PoisonError::into_inner);
+        let admits_retired = answers.is_some_and(|(first, latest)| {
+            latest - first >= RETIRED_REPLICA_DELAY && latest.elapsed() < MAX_ANSWER_INTERVAL
+        });
+        self.find_listed_urls().filter(|_| !admits_retired).unwrap_or_else(|| self.list_base_urls())
+    }
+
+    pub(crate) fn list_retired_urls(&self) -> Vec<String> {
+        let Some(listed) = self.find_listed_urls() else { return Vec::new() };
+        self.list_base_urls().into_iter().filter(|url| !listed.contains(url)).collect()
     }
 
     pub(crate) fn is_eligible(&self, control_url: &Url) -> bool {
@@ -82,9 +92,12 @@ impl KnownReplicas {
         self.find_listed_urls().is_some_and(|urls| !contains_control_url(&urls, control_url))
     }
 
-    /// Call it whenever a listed replica has answered.
-    pub(crate) fn record_contact(&self) {
-        *self.0.last_contact.lock().unwrap_or_else(PoisonError::into_inner) = Instant::now();
+    /// Call it whenever a replica has answered.
+    pub(crate) fn record_answer(&self, is_retired: bool) {
+        let mut answers = self.0.retired_answers.lock().unwrap_or_else(PoisonError::into_inner);
+        let now = Instant::now();
+        let earlier = answers.filter(|(_, latest)| now - *latest < MAX_ANSWER_INTERVAL);
+        *answers = is_retired.then_some((earlier.map_or(now, |(first, _)| first), now));
     }
 
     fn find_listed_urls(&self) -> Option<Vec<String>> {
@@ -125,7 +138,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_retired_replica_is_eligible_only_while_no_listed_one_answers() {
+    async fn a_retired_replica_is_eligible_only_after_it_alone_has_answered_for_a_time() {
         let [retired, listed] = [1, 2].map(|port| format!("http://127.0.0.1:{port}"));
         let invitation = Invitation {
             director_urls: vec![retired.clone()],
@@ -139,12 +152,22 @@ mod tests {
         let retired_url = replicas.list_control_urls().urls.remove(0);
         assert!(replicas.is_eligible(&retired_url));
         replicas.set_list(ReplicaList { urls: vec![listed.clone()], proof: Vec::new() });
-        for _ in 0..3 {
-            replicas.record_contact();
-            tokio::time::advance(RETIRED_REPLICA_DELAY / 2).await;
-            assert!(!replicas.is_eligible(&retired_url));
+        // A listed replica answers in between, or the host's own network fails.
+        for is_outage in [false, true, false, true] {
+            for _ in 0..10 {
+                replicas.record_answer(true);
+                assert!(!replicas.is_eligible(&retired_url));
+                tokio::time::advance(RETIRED_REPLICA_DELAY / 10).await;
+            }
+            match is_outage {
+                true => tokio::time::advance(MAX_ANSWER_INTERVAL).await,
+                false => replicas.record_answer(false),
+            }
         }
-        tokio::time::advance(RETIRED_REPLICA_DELAY / 2).await;
+        for _ in 0..=10 {
+            tokio::time::advance(RETIRED_REPLICA_DELAY / 10).await;
+            replicas.record_answer(true);
+        }
         assert_eq!(replicas.list_eligible_urls(), [retired, listed]);
     }
 }

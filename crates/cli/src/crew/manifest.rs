@@ -4,7 +4,6 @@ mod derived_change;
 mod format;
 mod scene_previews;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -17,7 +16,7 @@ use trackmesh_protocol::api::{ChangeRequest, ChangeResponse, ManifestView, Probl
 use trackmesh_protocol::keys::Secret;
 use trackmesh_protocol::keyword::deserialize_keyword;
 use trackmesh_protocol::manifest::{Bus, Quality};
-use trackmesh_protocol::name::fold_name;
+use trackmesh_protocol::name::find_spelling;
 use trackmesh_protocol::operation::Operation;
 
 pub(super) use self::derived_change::submit_derived_change;
@@ -226,11 +225,12 @@ async fn subscribe_host(
     let arguments = ("subscribe", &host, &tracks, priority, standby, quality, bus);
     let mut saved_operations = Vec::new();
     let derive_change = |manifest: &ManifestView| {
-        let folded_host = fold_name(&host);
-        let entries = manifest.subscriptions.iter().filter(|it| fold_name(&it.host) == folded_host);
-        let entries = BTreeMap::from_iter(entries.map(|entry| (fold_name(&entry.track), entry)));
-        let build_operation = |track: &String, keeps_priority: bool| {
-            let previous = entries.get(&fold_name(track));
+        let stored_host = find_spelling(&host, manifest.hosts.iter().map(|view| &*view.host));
+        let spell_track = |track| find_spelling(track, manifest.tracks.iter().map(|it| &*it.track));
+        let pairs = tracks.iter().map(|track| (stored_host, spell_track(track)));
+        let expected_subscriptions = manifest.describe_subscriptions(pairs);
+        let build_operation = |index: usize, keeps_priority: bool| {
+            let (track, previous) = (&tracks[index], expected_subscriptions[index].settings);
             let previous_priority = previous.filter(|_| keeps_priority).map(|it| it.priority);
             Operation::Subscribe {
                 host: host.clone(),
@@ -241,9 +241,10 @@ async fn subscribe_host(
                 bus,
             }
         };
-        saved_operations = tracks.iter().map(|track| build_operation(track, true)).collect();
+        saved_operations = (0..tracks.len()).map(|index| build_operation(index, true)).collect();
         Ok(ChangeRequest {
-            operations: tracks.iter().map(|track| build_operation(track, false)).collect(),
+            operations: (0..tracks.len()).map(|index| build_operation(index, false)).collect(),
+            expected_subscriptions,
             keep_priorities: priority.is_none(),
             ..ChangeRequest::default()
         })

@@ -4,16 +4,18 @@ mod proxy;
 
 use std::net::SocketAddr;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use futures_util::future::{FusedFuture, FutureExt};
 use hex::FromHex;
 use tokio::net::TcpListener;
+use trackmesh_client::ClientError;
 use trackmesh_host::api::{AccessPolicy, serve_monitor_api};
 use trackmesh_host::network::find_default_listen_address;
 use trackmesh_host::{Host, HostOptions};
-use trackmesh_protocol::api::{ChangeRequest, HostState, InvitationRequest, ManifestView};
+use trackmesh_protocol::api::{ChangeRequest, HostState, InvitationRequest};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::manifest::HostRole;
@@ -24,13 +26,13 @@ use trackmesh_support::{
 use url::form_urlencoded;
 
 use super::connection::Connection;
-use super::manifest::submit_derived_change;
 use crate::host::page::{build_page_url, open_page};
 
 /// A monitor sends no media, only feedback and heartbeats.
 const UPLINK_LIMIT_BPS: u64 = 10_000_000;
 /// All that the directors retain.
 const HISTORY_LIMIT: usize = 4096;
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct MonitorArguments {
@@ -73,18 +75,26 @@ pub async fn run_monitor(
 
 /// Also removes the monitors whose process may have ended without doing so.
 async fn add_monitor(connection: &Connection, session: &str, name: &str) -> anyhow::Result<()> {
-    let status = connection.client.get_status(session).await?;
-    let derive_change = |manifest: &ManifestView| {
-        let stale = status.hosts.iter().filter(|view| {
-            view.role == HostRole::Monitor
-                && matches!(view.state, HostState::Down | HostState::Left)
-                && manifest.hosts.iter().any(|it| (&it.host, it.role) == (&view.host, view.role))
-        });
-        let removals = stale.map(|view| Operation::RemoveHost { host: view.host.clone() });
-        Ok(Vec::from_iter(removals.chain([build_addition(name)])).into())
-    };
-    submit_derived_change(connection, session, &name, Default::default(), derive_change).await?;
+    let client = &connection.client;
+    let stale = client.get_status(session).await?.hosts.into_iter().filter(|view| {
+        view.role == HostRole::Monitor && matches!(view.state, HostState::Down | HostState::Left)
+    });
+    let removals = stale.map(|view| Operation::RemoveHost { host: view.host });
+    let operations = Vec::from_iter(removals.chain([build_addition(name)]));
+    client.submit_change(session, &operations.into()).await?;
     Ok(())
+}
+
+/// The directors remove the monitors of a stored token, but do not store that of `director init`.
+async fn wait_for_revocation(connection: &Connection) -> anyhow::Error {
+    loop {
+        tokio::time::sleep(TOKEN_CHECK_INTERVAL).await;
+        if let Err(ClientError::Problem(problem)) = connection.client.get_clock().await
+            && problem.status == 401
+        {
+            return problem.into();
+        }
+    }
 }
 
 fn build_addition(name: &str) -> Operation {
@@ -172,6 +182,7 @@ async fn serve_monitor(
                 result.context("the console's server failed")
             }
             result = host.run_until(&mut shutdown) => result,
+            error = wait_for_revocation(connection) => Err(error),
         };
         let is_rejected = result.as_ref().is_err_and(|error| error.is::<Rejection>());
         if !is_rejected

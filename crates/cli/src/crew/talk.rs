@@ -87,7 +87,7 @@ async fn save_listeners(
             None => performers,
         };
         warnings.clear();
-        Ok(set_listeners(manifest, microphone.clone(), listeners, &mut warnings)?.into())
+        set_listeners(manifest, microphone.clone(), listeners, &mut warnings)
     };
     let options = ChangeOptions::default();
     let report =
@@ -115,7 +115,7 @@ fn set_listeners(
     microphone: String,
     mut listeners: BTreeSet<&str>,
     warnings: &mut Vec<String>,
-) -> anyhow::Result<Vec<Operation>> {
+) -> anyhow::Result<ChangeRequest> {
     let mut tracks = resolve_names("track", &[microphone], &list_audio_tracks(manifest))?;
     let track = tracks.pop_first().expect("one name resolves to one track");
     listeners.remove(get_publisher(track));
@@ -138,7 +138,9 @@ fn set_listeners(
         }
     }
     operations.extend(listeners.into_iter().map(|host| build_subscription(host, track, 0)));
-    Ok(operations)
+    let pairs = list_performers(manifest).into_iter().map(|host| (host, track));
+    let expected_subscriptions = manifest.describe_subscriptions(pairs);
+    Ok(ChangeRequest { operations, expected_subscriptions, ..ChangeRequest::default() })
 }
 
 fn build_subscription(host: &str, track: &str, priority: i32) -> Operation {

@@ -11,7 +11,8 @@ use trackmesh_support::read_text_file;
 const CHECKLIST: &str = "\
 Everything after the restored state is lost. Before you confirm:
 - Revoke the tokens and invitations above that had been revoked since.
-- Repeat each blank, mute, mask, crop and break that no latest backup had. A host that restarts forgets it.
+- Repeat each blank, mute, mask, crop and break that the latest backup lacks, and all those of sessions
+  that the restore has lost. A host that restarts forgets them.
 - Stop each host process that has started since and cannot reach these directors.";
 
 /// Fails if a confirmation is due and `is_confirmed` is false.

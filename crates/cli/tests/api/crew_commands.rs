@@ -2,13 +2,14 @@
 
 use std::process::Stdio;
 
+use futures_util::{StreamExt, stream};
 use reqwest::Method;
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use trackmesh_protocol::invitation::Invitation;
 
 use crate::fixture::{
-    Cluster, EXAMPLE_SHOW, WAIT_TIMEOUT, assert_contains, send_request, wait_until,
+    Cluster, EXAMPLE_SHOW, EXECUTABLE, WAIT_TIMEOUT, assert_contains, send_request, wait_until,
 };
 
 #[tokio::test]
@@ -351,4 +352,83 @@ async fn the_curl_examples_of_the_manual_reach_a_director_with_tls() {
     assert!(output.status.success(), "output={output:?}");
     assert_eq!(cluster.get_json("manifest").await["current_scene"], "finale");
     assert_eq!(cluster.get_json("edits").await["edits"][0]["operation"]["type"], "blank");
+}
+
+#[tokio::test]
+async fn only_a_change_of_an_expected_subscription_is_a_conflict() {
+    let cluster = Cluster::start().await;
+    let (host, track) = ("host-01", "host-00/game");
+    for (settings, expected_status) in [
+        (json!({"priority": 10}), 200),
+        (json!({"priority": 10, "standby": true}), 409),
+        (Value::Null, 409),
+    ] {
+        let change = json!({
+            "operations": [{"op": "update_host", "host": "host-02", "uplink_bps": 9_000_000}],
+            "expected_subscriptions": [
+                {"host": host, "track": track, "settings": settings},
+                {"host": "host-00", "track": track},
+            ],
+        });
+        for path in ["changes?dry_run=true", "changes"] {
+            assert_eq!(cluster.post_body(path, &change).await.0, expected_status, "{settings}");
+        }
+    }
+}
+
+/// Each request of the command passes a proxy, which first saves an unrelated change.
+#[tokio::test(flavor = "multi_thread")]
+async fn talk_and_subscribe_succeed_although_other_changes_always_intervene() {
+    let cluster = Cluster::start().await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    let director = cluster.description.directors[0].api_url.trim_start_matches("http://");
+    let change =
+        json!({"operations": [{"op": "update_host", "host": "host-02", "uplink_bps": 9_000_000}]});
+    let forward_connection = async |mut client: tokio::net::TcpStream| {
+        let mut server = tokio::net::TcpStream::connect(director).await?;
+        let ((mut requests, mut client), (mut responses, mut server)) =
+            (client.split(), server.split());
+        let forward_requests = async {
+            let mut buffer = vec![0; 1 << 16];
+            while let length @ 1.. = requests.read(&mut buffer).await? {
+                cluster.post_body("changes", &change).await;
+                server.write_all(&buffer[..length]).await?;
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            result = forward_requests => result,
+            result = tokio::io::copy(&mut responses, &mut client) => result,
+        }
+    };
+    let connections = stream::unfold(listener, async |it| Some((it.accept().await.ok()?.0, it)));
+    let proxy = connections.for_each_concurrent(None, async |it| _ = forward_connection(it).await);
+    let run_commands = async {
+        for line in
+            ["manifest subscribe host-01 host-00/voice --bus=monitor", "talk stop host-00/voice"]
+        {
+            let mut command = tokio::process::Command::new(EXECUTABLE);
+            command.args(line.split(' ')).args([
+                "--session=show",
+                "--timeout=30s",
+                "--director",
+                &proxy_url,
+            ]);
+            let output = command
+                .env("TRACKMESH_TOKEN", &cluster.description.token.0)
+                .output()
+                .await
+                .unwrap();
+            assert!(output.status.success(), "output={output:?}");
+        }
+    };
+    tokio::select! {
+        () = proxy => panic!("the proxy failed"),
+        () = run_commands => {}
+    }
+    assert!(
+        find_subscription(&cluster.get_json("manifest").await, "host-01", "host-00/voice")
+            .is_null()
+    );
 }

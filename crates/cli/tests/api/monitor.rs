@@ -18,9 +18,8 @@ async fn wait_until_joined(cluster: &Cluster, name: &Value) {
     .await;
 }
 
-/// Returns the process of the token `mika` and the name of its host, once that has joined.
-async fn start_monitor(cluster: &Cluster) -> (Child, Value) {
-    let token = cluster.run_text(&["session", "tokens", "create", "mika", "--role=crew"]);
+/// Returns the process and the name of its host, once that has joined.
+async fn start_monitor(cluster: &Cluster, token: &str) -> (Child, Value) {
     let arguments = ["monitor", "--no-browser", "--json", "--listen=127.0.0.1:0"];
     let mut process = Command::from(cluster.build_command(&arguments))
         .env("TRACKMESH_TOKEN", token)
@@ -42,7 +41,7 @@ async fn assert_process_fails(mut process: Child) {
 #[tokio::test]
 async fn a_monitor_returns_if_another_has_removed_it_but_not_if_the_crew_has() {
     let cluster = Cluster::start().await;
-    let (process, name) = start_monitor(&cluster).await;
+    let (process, name) = start_monitor(&cluster, &cluster.description.token.0).await;
     let removal = json!({"op": "remove_host", "host": name});
     let addition = json!({"op": "add_host", "host": "monitor-2", "role": "monitor"});
     assert_eq!(
@@ -57,9 +56,36 @@ async fn a_monitor_returns_if_another_has_removed_it_but_not_if_the_crew_has() {
 #[tokio::test]
 async fn a_monitor_ends_with_its_token() {
     let cluster = Cluster::start().await;
-    let (process, _) = start_monitor(&cluster).await;
+    let token = cluster.run_text(&["session", "tokens", "create", "mika", "--role=crew"]);
+    let (process, _) = start_monitor(&cluster, &token).await;
     let token = &cluster.description.token.0;
     let revocation = cluster.build_request(Method::DELETE, "/v1/tokens/mika", token);
     assert_eq!(send_request(revocation).await.0, 204);
     assert_process_fails(process).await;
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn a_monitor_ends_with_the_token_of_the_group_file() {
+    let cluster = Cluster::start().await;
+    let (director, token) = (&cluster.description.directors[0], &cluster.description.token);
+    let (process, _) = start_monitor(&cluster, &token.0).await;
+    let kill = format!("kill -KILL {}", director.pid);
+    assert!(Command::new("sh").args(["-c", &kill]).status().await.unwrap().success());
+    let group_file =
+        director.argv.iter().skip_while(|word| *word != "--group-file").nth(1).unwrap();
+    let text = std::fs::read_to_string(group_file).unwrap();
+    let replaced = text.replace(&hex::encode(token.compute_hash().0), &"0".repeat(64));
+    assert_ne!(replaced, text);
+    std::fs::write(group_file, replaced).unwrap();
+    // A start fails until the killed process has released its data directory.
+    let run_director = async {
+        let mut command = Command::new(&director.argv[0]);
+        command.args(&director.argv[1..]).stderr(Stdio::null()).kill_on_drop(true);
+        while !command.status().await.unwrap().success() {}
+    };
+    tokio::select! {
+        () = run_director => panic!("the director has exited"),
+        () = assert_process_fails(process) => {}
+    }
 }

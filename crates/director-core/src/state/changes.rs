@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+use trackmesh_protocol::api::{ExpectedSubscription, SubscriptionSettings};
 use trackmesh_protocol::layout::Layout;
-use trackmesh_protocol::manifest::Manifest;
+use trackmesh_protocol::manifest::{Manifest, Subscription};
 use trackmesh_protocol::name::NameIndex;
 use trackmesh_protocol::operation::{Operation, validate_change_cost};
 use trackmesh_protocol::time::SessionTimestamp;
@@ -40,6 +41,7 @@ impl Session {
             return self.change_manifest(author, operations, expected_version);
         }
         self.validate_creation_time(request.expected_created_at)?;
+        self.validate_subscriptions(&request.expected_subscriptions)?;
         let is_current = expected_version.is_none_or(|version| version == previous.version);
         if request.fingerprint.is_some() && operations.is_empty() && is_current {
             self.saved_requests.record_request(self.updated_at, 0);
@@ -52,6 +54,9 @@ impl Session {
         }
         let receipt = self.change_manifest(author, &operations, expected_version)?;
         validate_growth(&previous, &self.manifest)?;
+        if operations.iter().any(|operation| matches!(operation, Operation::AddHost { .. })) {
+            self.reinstate_latest_backup();
+        }
         self.expire_relinked_hosts(&previous);
         if !self.has_quirk(Quirk::NoDerivedNames) {
             let expanded_names = self.lock_names().index.collect_expanded_names();
@@ -70,6 +75,31 @@ impl Session {
             }
             None => Ok(()),
         }
+    }
+
+    pub(crate) fn validate_subscriptions(
+        &self,
+        expected: &[ExpectedSubscription],
+    ) -> Result<(), CommandError> {
+        if expected.is_empty() {
+            return Ok(());
+        }
+        let find_subscription = index_subscriptions(&self.manifest);
+        for ExpectedSubscription { host, track, settings } in expected {
+            let current = find_subscription(host, track).map(
+                |Subscription { priority, standby, quality, bus, .. }| SubscriptionSettings {
+                    priority,
+                    standby,
+                    quality,
+                    bus,
+                },
+            );
+            if current != *settings {
+                let (host, track) = (host.clone(), track.clone());
+                return Err(CommandError::SubscriptionConflict { host, track });
+            }
+        }
+        Ok(())
     }
 
     /// Checks the cost of `operations`, and returns them with the spellings of the manifest and,
@@ -165,14 +195,18 @@ impl Session {
     }
 }
 
-fn copy_priorities(manifest: &Manifest, operations: &mut [Operation]) {
+/// Returns a function that finds a subscription by the names of its host and its track.
+fn index_subscriptions(manifest: &Manifest) -> impl Fn(&str, &str) -> Option<Subscription> {
     let host_ids = BTreeMap::from_iter(manifest.hosts.iter().map(|(id, host)| (&*host.name, id)));
     let tracks = BTreeMap::from_iter(manifest.tracks.values().map(|track| (&*track.name, track)));
+    move |host, track| tracks.get(track)?.subscriptions.get(*host_ids.get(host)?).copied()
+}
+
+fn copy_priorities(manifest: &Manifest, operations: &mut [Operation]) {
+    let find_subscription = index_subscriptions(manifest);
     for operation in operations {
         if let Operation::Subscribe { host, track, priority, .. } = operation
-            && let Some((host_id, track)) =
-                host_ids.get(host.as_str()).zip(tracks.get(track.as_str()))
-            && let Some(subscription) = track.subscriptions.get(*host_id)
+            && let Some(subscription) = find_subscription(host, track)
         {
             *priority = subscription.priority;
         }

@@ -62,9 +62,10 @@ pub(super) struct RecoveryState {
     /// When the current epoch began. The lost commands have none of the edits since.
     #[serde(default)]
     pub epoch_started_at: SessionTimestamp,
-    /// What each host had off air in the latest backup, until the restored group starts.
+    /// What each host had off air in the latest backup, by folded name, until the manifest of
+    /// the restored group has that host.
     #[serde(default)]
-    pub latest_backup: OrdMap<HostId, RetainedState>,
+    pub latest_backup: OrdMap<String, RetainedState>,
 }
 
 impl DirectorState {

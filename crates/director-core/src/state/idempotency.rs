@@ -318,6 +318,10 @@ impl DirectorState {
         let options = [request.keep_priorities, request.keep_edits];
         let key = &match &request.fingerprint {
             Some(fingerprint) => RequestKey::new(key, fingerprint)?,
+            None if !request.expected_subscriptions.is_empty() => RequestKey::new(
+                key,
+                &(body, options, request.end_edits, &request.expected_subscriptions),
+            )?,
             None if request.end_edits => RequestKey::new(key, &(body, options, "end_edits"))?,
             None if !rules_version.has_quirk(Quirk::UnboundOptions) && options.contains(&true) => {
                 RequestKey::new(key, body)?.bind_options(&options)

@@ -7,6 +7,7 @@ use trackmesh_protocol::control::{Checkpoint, RetainedState, select_retained_edi
 use trackmesh_protocol::edit::{Edit, EditOperation};
 use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::manifest::{Host, HostRole};
+use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::off_air::OffAirState;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
@@ -39,13 +40,17 @@ impl DirectorState {
             let invitations = hosts.iter().filter_map(|(id, host)| {
                 Some((*id, later_session?.find_matching_invitation(host)?.clone()))
             });
-            let states =
-                hosts.iter().filter(|(_, host)| host.role != HostRole::Monitor).filter_map(
-                    |(id, host)| Some((*id, later_session?.describe_host(host, later.clock_floor))),
-                );
+            let states = later_session.into_iter().flat_map(|later_session| {
+                let hosts = hosts.values().chain(later_session.manifest.hosts.values());
+                hosts.filter(|host| host.role != HostRole::Monitor).map(|host| {
+                    (fold_name(&host.name), later_session.describe_host(host, later.clock_floor))
+                })
+            });
             let merged = Arc::make_mut(&mut self.sessions[id]);
             merged.invitations = Arc::new(invitations.collect());
-            merged.recovery.latest_backup = states.collect();
+            // An earlier restore may still wait for some of its hosts.
+            let waiting = later_session.map(|it| it.recovery.latest_backup.clone());
+            merged.recovery.latest_backup.extend(states.chain(waiting.unwrap_or_default()));
         }
         Ok(())
     }
@@ -53,17 +58,27 @@ impl DirectorState {
     /// Call it once the sessions of a restored state have their new epochs.
     pub(super) fn reinstate_latest_backup(&mut self) {
         for id in Vec::from_iter(self.sessions.keys().copied()) {
-            let session = Arc::make_mut(&mut self.sessions[&id]);
-            for (host, state) in std::mem::take(&mut session.recovery.latest_backup) {
-                if session.reinstate_retained_state(host, &state).is_err() {
-                    Arc::make_mut(&mut session.invitations).remove(&host);
-                }
-            }
+            Arc::make_mut(&mut self.sessions[&id]).reinstate_latest_backup();
         }
     }
 }
 
 impl Session {
+    /// Also call it after each change, which may have added a host that only the latest backup had.
+    pub(super) fn reinstate_latest_backup(&mut self) {
+        if self.recovery.latest_backup.is_empty() {
+            return;
+        }
+        for (id, host) in &self.manifest.clone().hosts {
+            if host.role != HostRole::Monitor
+                && let Some(state) = self.recovery.latest_backup.remove(&fold_name(&host.name))
+                && self.reinstate_retained_state(*id, &state).is_err()
+            {
+                Arc::make_mut(&mut self.invitations).remove(id);
+            }
+        }
+    }
+
     /// A monitor receives every track and cannot be changed, so it matches only an equal one.
     fn find_matching_invitation(&self, restored: &Host) -> Option<&StoredInvitation> {
         let id = self.manifest.find_host(&restored.name)?;
@@ -77,7 +92,9 @@ impl Session {
     fn describe_host(&self, restored: &Host, now: SessionTimestamp) -> RetainedState {
         let manifest = &self.manifest;
         // A host that this state lacks has no track, but is in a break of the session.
-        let host: HostId = manifest.find_host(&restored.name).unwrap_or(manifest.next_host_id);
+        let host: HostId = manifest
+            .find_host(&manifest.spell_host(&restored.name))
+            .unwrap_or(manifest.next_host_id);
         let own_tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == host);
         let edits = own_tracks.clone().flat_map(|(id, track)| {
             self.list_edits_in_force(*id, now).map(|edit| (track.local_name(), edit))

@@ -10,8 +10,8 @@ use trackmesh_protocol::manifest::{Bus, HostRole, Subscription, TrackKind};
 use trackmesh_protocol::name::fold_name;
 use trackmesh_protocol::operation::Operation;
 
-use super::Session;
 use super::epoch::EPOCH_AUTHOR;
+use super::{ChangeRecord, Quirk, Session};
 use crate::CommandError;
 
 /// What the crew has explicitly put on air in the changes that a host has not applied.
@@ -45,10 +45,19 @@ impl Session {
         Ok(())
     }
 
+    /// A token may have the author's name. A reinstatement returns nothing to air, except for the
+    /// exceptions to the break of the session with which it starts.
+    fn is_reinstatement(&self, change: &ChangeRecord) -> bool {
+        change.author == EPOCH_AUTHOR
+            && (self.has_quirk(Quirk::AmbiguousEpochAuthor)
+                || Vec::from(change.operations.clone()).first()
+                    == Some(&Operation::StartBreak { host: None }))
+    }
+
     /// Omits a change that the history has evicted, so the crew must repeat that one.
     fn collect_returns_to_air(&self, checkpoint: &Checkpoint) -> ReturnsToAir {
         let changes = (self.history.list_after(checkpoint.manifest_version))
-            .filter(|it| it.timestamp > checkpoint.timestamp && it.author != EPOCH_AUTHOR);
+            .filter(|it| it.timestamp > checkpoint.timestamp && !self.is_reinstatement(it));
         let mut returns = ReturnsToAir::default();
         for operation in changes.flat_map(|change| Vec::from(change.operations.clone())) {
             match operation {

@@ -111,6 +111,7 @@ async fn process_change(
             end_edits: change.end_edits,
             keep_edits: change.keep_edits,
             keep_priorities: change.keep_priorities,
+            expected_subscriptions: change.expected_subscriptions,
             expected_created_at: change.expected_created_at_us,
             ..key.into_crew_request(access)
         },

@@ -15,9 +15,9 @@ pub(super) fn convert_error(error: impl Into<CommandError>) -> Problem {
         CommandError::RestoreUnconfirmed => (403, "restore_unconfirmed"),
         CommandError::NotFound { .. } => (404, "not_found"),
         CommandError::AlreadyExists { .. } => (409, "already_exists"),
-        CommandError::VersionConflict { .. } | CommandError::SessionConflict { .. } => {
-            (409, "version_conflict")
-        }
+        CommandError::VersionConflict { .. }
+        | CommandError::SessionConflict { .. }
+        | CommandError::SubscriptionConflict { .. } => (409, "version_conflict"),
         CommandError::EditsInForce(_) => (409, "edits_in_force"),
         CommandError::EditExpired(_) => (410, "edit_expired"),
         CommandError::IdempotencyKeyExpired(_) => (410, "idempotency_key_expired"),

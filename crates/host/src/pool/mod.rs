@@ -79,9 +79,13 @@ async fn follow_assignments(
         while replicas.list_eligible_urls() == urls {
             timer.tick().await;
             machine.remove_stopped_hosts()?;
-            match client.submit_heartbeat(&heartbeat).await {
+            let result = client.submit_heartbeat(&heartbeat).await;
+            if matches!(result, Err(ClientError::Timeout { .. })) {
+                probe_retired_replicas(options, replicas).await;
+            }
+            match result {
                 Ok(response) => {
-                    replicas.record_contact();
+                    replicas.record_answer(false);
                     response.replicas.into_iter().for_each(|list| replicas.set_list(list));
                     machine.apply_assignments(response.assignments).await;
                 }
@@ -97,5 +101,16 @@ async fn follow_assignments(
                 Err(_) => {}
             }
         }
+    }
+}
+
+/// A refusal also shows that a replica answers.
+async fn probe_retired_replicas(options: &PoolOptions, replicas: &KnownReplicas) {
+    let secret = options.credential.secret.clone();
+    if let Ok(client) = DirectorClient::new(replicas.list_retired_urls(), secret)
+        && let Ok(_) | Err(ClientError::Problem(_)) =
+            client.with_timeout(HEARTBEAT_TIMEOUT).get_clock().await
+    {
+        replicas.record_answer(true);
     }
 }

@@ -58,6 +58,46 @@ pub struct TrackView {
     pub max_input_delay_ms: u64,
 }
 
+/// What a client has read of one host and one track, which it names as the manifest does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExpectedSubscription {
+    pub host: String,
+    pub track: String,
+    /// Absent if the host is not subscribed to the track.
+    #[serde(default)]
+    pub settings: Option<SubscriptionSettings>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SubscriptionSettings {
+    pub priority: i32,
+    pub standby: bool,
+    pub quality: Quality,
+    pub bus: Bus,
+}
+
+impl ManifestView {
+    /// Describes the subscription, or its absence, for each pair of a host and a track.
+    pub fn describe_subscriptions<'a>(
+        &self,
+        pairs: impl IntoIterator<Item = (&'a str, &'a str)>,
+    ) -> Vec<ExpectedSubscription> {
+        let entries = BTreeMap::from_iter(self.subscriptions.iter().map(
+            |&SubscriptionView { ref host, ref track, priority, standby, quality, bus }| {
+                ((&**host, &**track), SubscriptionSettings { priority, standby, quality, bus })
+            },
+        ));
+        let describe_pair = |pair @ (host, track): (&str, &str)| ExpectedSubscription {
+            host: host.to_owned(),
+            track: track.to_owned(),
+            settings: entries.get(&pair).copied(),
+        };
+        pairs.into_iter().map(describe_pair).collect()
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SubscriptionView {
     /// The subscriber.
@@ -141,6 +181,9 @@ pub struct ChangeRequest {
     /// The change is refused with 409 unless the session's status has this `created_at_us`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub expected_created_at_us: Option<SessionTimestamp>,
+    /// The change is refused with 409 unless each of these holds. Other changes may intervene.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub expected_subscriptions: Vec<ExpectedSubscription>,
     /// Without it, a change that removes a track with an uncleared edit is refused with 409.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub end_edits: bool,

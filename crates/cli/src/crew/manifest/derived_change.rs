@@ -1,4 +1,4 @@
-//! Saves operations that are computed from the manifest, and so are valid only for its version.
+//! Saves operations that are computed from subscriptions, and so are valid only while those stay.
 
 use std::time::Instant;
 
@@ -8,8 +8,8 @@ use trackmesh_protocol::api::{ChangeRequest, ManifestView};
 use super::{ChangeOptions, ChangeReport, compute_fingerprint, has_code, submit_change};
 use crate::crew::connection::Connection;
 
-/// Repeats `derive_change` on the newer manifest while other changes intervene, until the timeout.
-/// `arguments` identifies the command to its idempotency key.
+/// Repeats `derive_change` on the newer manifest while its `expected_subscriptions` are outdated,
+/// until the timeout. `arguments` identifies the command to its idempotency key.
 pub async fn submit_derived_change(
     connection: &Connection,
     session: &str,
@@ -22,12 +22,9 @@ pub async fn submit_derived_change(
     let mut attempt = connection.clone();
     loop {
         let manifest = connection.client.get_manifest(session).await?;
-        let unconditional = ChangeRequest { expected_version, ..derive_change(&manifest)? };
-        let change = ChangeRequest {
-            expected_version: expected_version.or((!dry_run).then_some(manifest.version)),
-            fingerprint: Some(fingerprint.clone()),
-            ..unconditional.clone()
-        };
+        let change = ChangeRequest { expected_version, ..derive_change(&manifest)? };
+        let unconditional = ChangeRequest { expected_subscriptions: Vec::new(), ..change.clone() };
+        let change = ChangeRequest { fingerprint: Some(fingerprint.clone()), ..change };
         let result = match submit_change(&attempt, session, change, dry_run).await {
             // Earlier releases bound the key to the operations. A used key saves nothing.
             Err(error) if has_code(&error, "idempotency_key_reused") => {

@@ -2,13 +2,14 @@
 
 use serde_json::{Value, json};
 use trackmesh_protocol::control::{DirectorMessage, Hello, RetainedState};
+use trackmesh_protocol::edit::{EditOperation, Verdict};
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::{Bus, Manifest};
 use trackmesh_protocol::off_air::OffAirState;
 
 use super::epochs::{restore_backup, reveal_loss, start_group};
-use crate::DirectorState;
 use crate::test_harness::*;
+use crate::{Action, DirectorState, Session};
 
 /// Returns three joined hosts, of which `h1` and `h2` have `h0/audio` on the program, and a backup.
 fn create_show() -> (Replica, DirectorState) {
@@ -187,4 +188,50 @@ fn a_rejoin_within_one_epoch_reinstates_nothing() {
         json!([removal, {"op": "subscribe", "host": "h1", "track": "h0/audio"}]),
     );
     assert_eq!(list_buses(&join_host(&mut replica, &rejoin)), [Bus::Program; 2]);
+}
+
+#[test]
+fn a_guest_that_only_the_latest_backup_has_returns_blanked_private_and_in_its_break() {
+    let add_guest = |is_private| json!([{"op": "add_host", "host": "h3", "private": is_private}]);
+    let add_track =
+        json!([{"op": "add_track", "track": "h3/video", "kind": "video", "bitrate_bps": 100_000}]);
+    for restore_count in [1, 2] {
+        let (mut replica, backup) = create_show();
+        save_change(&mut replica, add_guest(true));
+        save_change(&mut replica, add_track.clone());
+        save_change(&mut replica, json!([{"op": "start_break", "host": "h3"}]));
+        replica.invite_host(3);
+        replica.connect_host(&create_join(3, 1)).unwrap();
+        let edit = replica.submit_edit(None, "h3/video", EditOperation::Blank).unwrap();
+        let verdict = Verdict::Accepted { target: edit.target.unwrap() };
+        let action =
+            Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict, witnesses: vec![] };
+        replica.apply_action(action).unwrap();
+        for start_id in 0..restore_count {
+            let mut merged = backup.clone();
+            merged.merge_latest_backup(&replica.state).unwrap();
+            restore_backup(&mut replica, &merged, start_id);
+        }
+        save_change(&mut replica, add_guest(false));
+        save_change(&mut replica, add_track.clone());
+        let Session { manifest, edits, .. } = replica.get_session();
+        let (host, track) = (manifest.find_host("h3"), manifest.find_track("h3/video"));
+        assert!(manifest.hosts[&host.unwrap()].private && manifest.breaks.contains(host.unwrap()));
+        let operations = edits.list_active(track.unwrap()).map(|edit| edit.operation);
+        assert_eq!(Vec::from_iter(operations), [EditOperation::Blank]);
+    }
+}
+
+#[test]
+fn a_token_with_the_name_restore_can_end_a_lost_break() {
+    let (mut replica, backup) = create_show();
+    save_change(&mut replica, json!([{"op": "start_break"}]));
+    let rejoin = create_rejoin(&replica, 0);
+    restore_backup(&mut replica, &backup, 1);
+    replica.timestamp.0 += SECOND_US;
+    let mut action = create_change(None, None, json!([{"op": "end_break"}]));
+    let Action::ChangeManifest { request, .. } = &mut action else { unreachable!() };
+    request.author = "restore".into();
+    replica.apply_action(action).unwrap();
+    assert_eq!(list_break_states(&join_host(&mut replica, &rejoin)), [false; 3]);
 }

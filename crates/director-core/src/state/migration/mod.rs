@@ -72,6 +72,8 @@ pub(crate) enum Quirk {
     UnlistedLostSubscribers,
     /// A monitor outlives the token that invited it.
     UnboundMonitors,
+    /// The changes of a token with the name `restore` count as those of a restore.
+    AmbiguousEpochAuthor,
     /// The state does not hold the time of the group's latest start.
     UnrecordedGroupStart,
     /// A host's restart ends its shedding, its reports end at its return, only the first occurrence
@@ -102,6 +104,7 @@ impl RulesVersion {
             NoOffAirRecord
             | UnboundMonitors
             | FinalDelayedClears
+            | AmbiguousEpochAuthor
             | UnrecordedGroupStart
             | ImpreciseIncidents
             | UnlistedLostSubscribers => Self::V6,
