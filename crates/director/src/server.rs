@@ -66,7 +66,10 @@ impl<S: ReplicatedState> ReplicaServer<S> {
         let consensus_thread = RuntimeThread::start("consensus")?;
         let context = consensus_thread.handle.enter();
         let transport = Arc::new(ConnectionPool::new(key.clone(), group.tls.compute_pin()?));
-        let replica = ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone());
+        let replica = ReplicaConfig {
+            token_hash: group.administrator_token_hash().0,
+            ..ReplicaConfig::new(group.group_id.clone(), address, group.replicas.clone())
+        };
         let (consensus, messages) = Consensus::open(replica, disk, transport.clone())
             .with_context(|| format!("cannot load data_directory={data_directory:?}"))?;
         tracing::info!(replica_id = %consensus.replica_id(), %listen_address, "the replica is listening");

@@ -142,3 +142,28 @@ async fn a_group_that_starts_accepts_no_token_before_an_invited_host_could_conne
     machine.run_command("manifest show --token-file=mika.token").await;
     assert!(started_at.elapsed() >= Duration::from_millis(3400), "{:?}", started_at.elapsed());
 }
+
+#[tokio::test]
+async fn a_replica_whose_group_file_has_a_replaced_token_does_not_accept_it() {
+    let machine = Machine::create_image().await;
+    let mut replicas = machine.restore_group(3).await;
+    let path = machine.directory.path();
+    let [current_hash, replaced_hash] = ["admin.token", "replaced.token"].map(|name| {
+        let hash = load_or_create_secret(&path.join(name)).unwrap().compute_hash();
+        String::from_iter(hash.0.map(|byte| format!("{byte:02x}")))
+    });
+    let group = std::fs::read_to_string(path.join("restored.toml")).unwrap();
+    std::fs::write(path.join("outdated.toml"), group.replace(&current_hash, &replaced_hash))
+        .unwrap();
+    replicas[0].kill().await.unwrap();
+    replicas[0] = machine.start_replica("outdated", "0", 0);
+    let mut command = machine.build_command("manifest show --token-file=replaced.token");
+    wait_until(async || {
+        let output = command.output().await.unwrap();
+        assert!(!output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("administrator_token_sha256")
+    })
+    .await;
+    let options = format!("--director=http://{}", machine.replica_ports[1].address);
+    machine.run_crew_command(&format!("manifest show {options}")).await;
+}

@@ -48,6 +48,15 @@ impl Caller {
         let secret = get_bearer_token(&parts.headers)?;
         let hash = secret.compute_hash();
         if hash == api.administrator_token_hash {
+            // Only the other replicas can show that this one's group file is outdated.
+            if parts.uri.path() != "/v1/status" {
+                api.driver.wait_until_started().await?;
+            }
+            if api.consensus.is_token_disputed() {
+                let detail = "the token matches administrator_token_sha256 in this replica's group \
+                    file, but not in those of a majority; update the group files and restart";
+                return Err(Problem::new(401, "unauthorized", detail));
+            }
             let token =
                 CrewToken { name: ADMINISTRATOR_TOKEN_NAME.into(), role: Role::Administrator };
             return Ok(Self { token, secret, stored_hash: None, is_state_current: false });

@@ -44,7 +44,10 @@ impl<S: ReplicatedState> Consensus<S> {
             }
             Request::Raft { stamp, request, .. } => {
                 let (sender, is_quorum_request) = (stamp.sender, request.is_quorum_request());
-                self.inner.leases.record_contact(sender);
+                // A peer that can only call is of no use to a majority, unless it leads.
+                if is_quorum_request || matches!(request, RaftRequest::Heartbeat(_)) {
+                    self.inner.leases.record_contact(sender);
+                }
                 let handler = async {
                     let reply = self.handle_raft_request(sender, request).await;
                     if is_quorum_request {
@@ -66,7 +69,8 @@ impl<S: ReplicatedState> Consensus<S> {
             Request::GetStatus => encode_reply(&self.get_status()),
             Request::GetPosition => encode_reply(&self.get_position()),
             Request::TrustDisk => encode_reply(&self.trust_disk()?),
-            Request::AnnounceMembership { latest, committed } => {
+            Request::AnnounceMembership { latest, committed, sender, token_hash } => {
+                self.observe_token_hash(sender, token_hash);
                 self.observe_membership(&latest);
                 encode_reply(&self.observe_committed_membership(&committed))
             }

@@ -64,6 +64,7 @@ pub(super) struct StorageReport {
     /// The addresses in its group file. Empty once it is ready, as its membership is then current.
     pub seed_addresses: Vec<String>,
     pub is_leader: bool,
+    pub token_hash: [u8; 32],
     /// Only in the reply to [`Request::PrepareStart`].
     pub lease: Option<InheritedLease>,
 }
@@ -138,6 +139,7 @@ impl<S: ReplicatedState> Consensus<S> {
                 config.seed_addresses.clone()
             },
             is_leader: leadership.is_leader,
+            token_hash: config.token_hash,
             lease: None,
         }
     }
@@ -218,6 +220,7 @@ impl<S: ReplicatedState> Consensus<S> {
         while let Some((result, address)) = pending.next().await {
             let Ok(report) = result else { continue };
             self.observe_membership(&report.membership);
+            self.observe_token_hash(report.replica_id, report.token_hash);
             let report = reports.entry(address).or_insert(report);
             if is_sufficient(report) {
                 break;
@@ -283,9 +286,7 @@ impl<S: ReplicatedState> Consensus<S> {
         let (report, lease) = reports.values().find_map(|report| Some((report, report.lease?)))?;
         tracing::info!(witness = report.address, "a witness has provided the start-up floor");
         self.inner.leases.inherit_lease(report.replica_id, lease);
-        let Bounds { vote, log_id } =
-            lease.bounds.raise_to(Bounds { vote: report.vote, log_id: report.last_log_id });
-        Some(Floor { vote, log_id })
+        Some(Floor { vote: lease.bounds.vote, log_id: lease.bounds.log_id })
     }
 
     /// Copies the entries that the log of `holder` has after this one's, so that the floor stays

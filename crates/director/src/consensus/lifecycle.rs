@@ -126,7 +126,7 @@ impl<S: ReplicatedState> Consensus<S> {
         if let Some(report) = floor_holder {
             self.copy_missing_entries(&report).await?;
         }
-        self.grant_initial_lease().await;
+        self.exchange_initial_leases().await;
         self.bootstrap_group().await
     }
 

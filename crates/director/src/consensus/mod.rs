@@ -25,6 +25,7 @@ pub(crate) mod rpc;
 mod simulation;
 mod status;
 pub(crate) mod storage;
+mod token_agreement;
 mod types;
 mod witness;
 

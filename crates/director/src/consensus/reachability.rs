@@ -47,6 +47,8 @@ impl<S: ReplicatedState> Consensus<S> {
             let mut requests = vec![Request::AnnounceMembership {
                 latest: membership.clone(),
                 committed: self.get_committed_membership(),
+                sender: self.replica_id(),
+                token_hash: self.inner.config.token_hash,
             }];
             // A call would time out behind a large entry.
             if !is_replicating {

@@ -32,6 +32,8 @@ pub(crate) struct ReplicaConfig {
     pub address: String,
     /// The addresses in the group file: the first membership, and later whom a start waits for.
     pub seed_addresses: Vec<String>,
+    /// The `administrator_token_sha256` of the group file.
+    pub token_hash: [u8; 32],
     /// The ID that this replica takes if its disk is empty. It is random for each start.
     pub new_replica_id: ReplicaId,
     /// Log entries between two snapshots.
@@ -49,6 +51,7 @@ impl ReplicaConfig {
             group_id,
             address,
             seed_addresses,
+            token_hash: [0; 32],
             new_replica_id: ReplicaId::generate_random(),
             snapshot_interval_entries: 100_000,
             #[cfg(test)]
@@ -86,6 +89,8 @@ pub(super) struct Replica<S: ReplicatedState> {
     pub reported_commit: Mutex<StoredMembership>,
     /// The same from a host.
     pub host_commit: Mutex<StoredMembership>,
+    /// Whether each peer last reported the same `ReplicaConfig::token_hash`.
+    pub token_agreements: Mutex<BTreeMap<ReplicaId, bool>>,
     /// Why this replica must stop.
     pub divergence: SetOnce<String>,
     /// A leader whose heartbeats arrive, but that this replica cannot reach or follow.
@@ -137,6 +142,7 @@ impl<S: ReplicatedState> Consensus<S> {
             reported_membership: Mutex::default(),
             reported_commit: Mutex::default(),
             host_commit: Mutex::default(),
+            token_agreements: Mutex::default(),
             divergence: SetOnce::new(),
             unusable_leader: Mutex::default(),
             silent_intervals: Mutex::default(),

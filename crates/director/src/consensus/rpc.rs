@@ -59,6 +59,8 @@ pub(crate) enum Request {
     AnnounceMembership {
         latest: StoredMembership,
         committed: StoredMembership,
+        sender: ReplicaId,
+        token_hash: [u8; 32],
     },
     /// From a follower to its leader.
     Probe {

@@ -1,13 +1,14 @@
 //! Lets one of three replicas restart while another is down.
 //!
 //! The *grantor* of a lease exchanges no acknowledgement that could elect a leader or commit an
-//! entry, except with its *witness*. Until the lease ends, the witness's storage therefore bounds all
+//! entry with the voter that is not its *witness*. Until the lease ends, the witness's storage therefore bounds all
 //! that the grantor has acknowledged, and is a start-up floor for the grantor's next process, which
-//! inherits the lease. A grantor that needs another peer asks the witness to end the lease, or waits
+//! inherits the lease. A grantor that needs that voter asks the witness to end the lease, or waits
 //! for its expiry. `journal/witness-lease.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,15 +23,18 @@ use super::rpc::{RaftRequest, RefusalTimes, Reply, encode_reply};
 use super::types::{ConsensusError, LogId, ReplicaId, ReplicatedState};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// While a peer is down. It covers a restart that takes 10 s.
 const OUTAGE_LEASE_DURATION: Duration = Duration::from_secs(12);
 /// While the grantor catches up. It is short, because a failure of the witness then stops commits.
 const CATCH_UP_LEASE_DURATION: Duration = Duration::from_secs(3);
+/// Covers a failed attempt and a grant at a round trip of 500 ms.
+const MUTUAL_LEASE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The grantor keeps a lease longer than the witness by the reciprocal.
 const DRIFT_DIVISOR: u32 = 64;
 /// A peer that is only cut off may be needed again at the moment when the witness is.
 const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(30);
-/// A peer that refuses connections is down, unless it still sends requests.
+/// A peer that refuses connections is down, unless it leads or campaigns.
 const REFUSING_PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A request from a process may be read this long after the first refusal at its address.
 const REFUSAL_REORDERING_MARGIN: Duration = Duration::from_millis(50);
@@ -50,7 +54,8 @@ pub(crate) struct Ticket {
     /// By the witness's clock, since [`HeldLease::created_at`].
     issued_at: Duration,
     log_state: LogState,
-    last_log_id: Option<LogId>,
+    /// The witness's peers.
+    peers: [ReplicaId; 2],
 }
 
 /// If either field changes, a later process of the grantor may have got its floor from a leader,
@@ -65,13 +70,18 @@ struct LogState {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct InheritedLease {
     remaining_duration: Duration,
-    /// The grantor's storage and floor when the lease began.
+    excluded: ReplicaId,
+    /// The grantor's storage and floor when the lease began, and those of the witness now.
     pub bounds: Bounds,
+    /// Whether the witness grants a lease to the grantor too.
+    is_mutual: bool,
 }
 
 #[derive(Clone, Copy)]
 struct GrantedLease {
     witness: ReplicaId,
+    /// The third voter. Any other peer counts only after a change of membership that the witness sees.
+    excluded: ReplicaId,
     expires_at: Instant,
     bounds: Bounds,
     /// An acknowledgement waits for the end of the lease.
@@ -106,6 +116,10 @@ pub(super) struct Leases {
     granted: watch::Sender<Option<GrantedLease>>,
     /// By grantor.
     held: Mutex<BTreeMap<ReplicaId, HeldLease>>,
+    /// Set from the start-up floor on.
+    has_floor: AtomicBool,
+    /// Set if the witness of an inherited lease will grant one to this process.
+    expects_lease: AtomicBool,
     contact_times: Mutex<BTreeMap<ReplicaId, Instant>>,
     /// Makes the grantor review its lease before the next renewal.
     pub review: Notify,
@@ -134,7 +148,7 @@ impl Leases {
         loop {
             let mut expiry = None;
             self.granted.send_if_modified(|granted| {
-                if let Some(lease) = granted.as_mut().filter(|lease| lease.witness != peer) {
+                if let Some(lease) = granted.as_mut().filter(|lease| lease.excluded == peer) {
                     lease.is_blocking = true;
                     expiry = Some(lease.expires_at).filter(|time| *time > Instant::now());
                 }
@@ -157,11 +171,14 @@ impl Leases {
     pub fn clear(&self) {
         self.granted.send_replace(None);
         self.held.lock().clear();
+        self.has_floor.store(false, Ordering::Relaxed);
     }
 
     pub fn inherit_lease(&self, witness: ReplicaId, lease: InheritedLease) {
-        let expires_at = compute_expiry(lease.remaining_duration);
-        let lease = GrantedLease { witness, expires_at, bounds: lease.bounds, is_blocking: false };
+        let InheritedLease { remaining_duration, excluded, bounds, is_mutual } = lease;
+        self.expects_lease.store(is_mutual, Ordering::Relaxed);
+        let expires_at = compute_expiry(remaining_duration);
+        let lease = GrantedLease { witness, excluded, expires_at, bounds, is_blocking: false };
         self.granted.send_replace(Some(lease));
     }
 
@@ -178,18 +195,37 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
+    /// Returns the other voters, if this replica knows that the group has three.
+    fn find_two_peers(&self) -> Option<[ReplicaId; 2]> {
+        let stored = self.get_stored_membership();
+        let [voters] = &stored.membership().get_joint_config()[..] else { return None };
+        // Below its floor, a replica may lack a membership that it has acknowledged. The replicas
+        // that gave it the floor have reported that one.
+        let is_below_floor = self.check_floor(self.inner.log_store.get_last_log_id()).is_err();
+        let reported = self.inner.reported_membership.lock();
+        let is_outdated = is_below_floor
+            && reported.log_id() > stored.log_id()
+            && reported.membership().get_joint_config() != stored.membership().get_joint_config();
+        let peers = Vec::from_iter(voters.iter().copied().filter(|id| *id != self.replica_id()));
+        let has_floor = self.inner.leases.has_floor.load(Ordering::Relaxed);
+        peers.try_into().ok().filter(|_| voters.len() == 3 && has_floor && !is_outdated)
+    }
+
+    /// Returns the greatest vote and log ID that this replica may have granted or acknowledged.
+    fn get_acknowledged_bounds(&self) -> Bounds {
+        let floor = self.inner.floor.lock().log_id;
+        self.get_stored_bounds().raise_to(Bounds { vote: None, log_id: floor })
+    }
+
     pub(super) fn handle_lease_request(&self, grantor: ReplicaId, request: LeaseRequest) -> Reply {
-        let log_state = self.get_log_state();
+        let (log_state, peers) = (self.get_log_state(), self.find_two_peers());
         let mut held = self.inner.leases.held.lock();
         let lease = held.entry(grantor).or_default();
         match request {
             LeaseRequest::GetTicket => {
-                // Below its own floor, a replica may lack a membership that it has acknowledged.
-                self.get_raft()?;
-                self.check_floor(self.inner.log_store.get_last_log_id())?;
                 let (nonce, issued_at) = (lease.nonce, lease.created_at.elapsed());
-                let last_log_id = self.get_stored_bounds().log_id;
-                return encode_reply(&Ticket { nonce, issued_at, log_state, last_log_id });
+                let ticket = peers.map(|peers| Ticket { nonce, issued_at, log_state, peers });
+                return encode_reply(&ticket);
             }
             LeaseRequest::Grant { ticket, duration, bounds } if ticket.nonce == lease.nonce => {
                 if lease.grant.is_none_or(|(previous, ..)| previous.issued_at <= ticket.issued_at) {
@@ -206,6 +242,8 @@ impl<S: ReplicatedState> Consensus<S> {
     /// earlier processes.
     pub(super) fn hand_over_lease(&self, grantor: ReplicaId) -> Option<InheritedLease> {
         self.inner.leases.record_contact(grantor);
+        let (own, own_lease) =
+            (self.get_acknowledged_bounds(), self.inner.leases.get_granted_lease());
         let log_state = self.get_log_state();
         let mut held = self.inner.leases.held.lock();
         let lease = held.get_mut(&grantor)?;
@@ -215,14 +253,31 @@ impl<S: ReplicatedState> Consensus<S> {
         let (ticket, duration, bounds) = lease.grant?;
         let remaining_duration =
             (ticket.issued_at + duration).checked_sub(lease.created_at.elapsed())?;
-        Some(InheritedLease { remaining_duration, bounds })
+        let excluded = ticket.peers.into_iter().find(|id| *id != grantor)?;
+        let is_mutual = own_lease.is_some_and(|lease| lease.witness == grantor);
+        Some(InheritedLease {
+            remaining_duration,
+            excluded,
+            bounds: bounds.raise_to(own),
+            is_mutual,
+        })
     }
 
-    /// Call it between the floor and the start of Raft, so that all of a catch-up has a witness.
-    pub(super) async fn grant_initial_lease(&self) {
+    /// Call it between the floor and the start of Raft, so that all of a catch-up has a witness, and
+    /// so that the witness can restart as soon as this replica is ready.
+    pub(super) async fn exchange_initial_leases(&self) {
+        let leases = &self.inner.leases;
+        leases.has_floor.store(true, Ordering::Relaxed);
         if let Some((witness, duration)) = self.choose_witness(&RefusalTimes::new(), Instant::now())
         {
             timeout(RENEWAL_INTERVAL, self.grant_lease(witness, duration)).await.ok();
+        }
+        if leases.expects_lease.swap(false, Ordering::Relaxed) {
+            let deadline = Instant::now() + MUTUAL_LEASE_TIMEOUT;
+            let has_grant = || leases.held.lock().values().any(|lease| lease.grant.is_some());
+            while !has_grant() && Instant::now() < deadline {
+                sleep(RETRY_INTERVAL / 5).await;
+            }
         }
     }
 
@@ -233,6 +288,7 @@ impl<S: ReplicatedState> Consensus<S> {
         loop {
             let refusal_times = refusals.borrow_and_update().clone();
             let choice = self.choose_witness(&refusal_times, started_at);
+            let mut interval = RENEWAL_INTERVAL;
             match (leases.get_granted_lease(), choice) {
                 (Some(lease), _)
                     if lease.is_blocking || choice.is_none_or(|(id, _)| id != lease.witness) =>
@@ -241,17 +297,21 @@ impl<S: ReplicatedState> Consensus<S> {
                         leases.granted.send_replace(None);
                     }
                     // Lets the waiting acknowledgements pass, and limits the rate of retries.
-                    sleep(RENEWAL_INTERVAL / 4).await;
+                    sleep(RETRY_INTERVAL).await;
                     continue;
                 }
-                (_, Some((witness, duration))) => drop(self.grant_lease(witness, duration).await),
+                (_, Some((witness, duration))) => {
+                    if self.grant_lease(witness, duration).await != Ok(true) {
+                        interval = RETRY_INTERVAL;
+                    }
+                }
                 (_, None) => {}
             }
             tokio::select! {
                 biased;
                 () = leases.review.notified() => {}
                 Ok(()) = refusals.changed() => {}
-                () = sleep(RENEWAL_INTERVAL) => {}
+                () = sleep(interval) => {}
             }
         }
     }
@@ -263,12 +323,7 @@ impl<S: ReplicatedState> Consensus<S> {
         refusal_times: &RefusalTimes,
         started_at: Instant,
     ) -> Option<(ReplicaId, Duration)> {
-        let membership = self.get_membership();
-        let peers = Vec::from_iter(membership.voter_ids().filter(|id| *id != self.replica_id()));
-        let is_group_of_three = membership.nodes().count() == 3
-            && membership.voter_ids().count() == 3
-            && membership.get_joint_config().len() == 1;
-        let [first, second] = <[_; 2]>::try_from(peers).ok().filter(|_| is_group_of_three)?;
+        let (membership, [first, second]) = (self.get_membership(), self.find_two_peers()?);
         let witness = self.inner.leases.get_granted_lease().map(|lease| lease.witness);
         let is_down = |id: ReplicaId| {
             let refused_at =
@@ -289,7 +344,8 @@ impl<S: ReplicatedState> Consensus<S> {
         match (is_down(first), is_down(second)) {
             (true, false) => Some((second, OUTAGE_LEASE_DURATION)),
             (false, true) => Some((first, OUTAGE_LEASE_DURATION)),
-            (true, true) => None,
+            // The witness may be restarting.
+            (true, true) => Some((witness?, OUTAGE_LEASE_DURATION)),
             (false, false) => {
                 self.check_floor(self.inner.log_store.get_last_log_id()).err()?;
                 let vote = self.inner.log_store.get_vote().filter(|vote| vote.committed)?;
@@ -299,36 +355,40 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
+    /// Returns whether the witness got the lease.
     async fn grant_lease(
         &self,
         witness: ReplicaId,
         duration: Duration,
-    ) -> Result<(), ConsensusError> {
-        let membership_log_id = *self.get_stored_membership().log_id();
-        let ticket: Ticket = self.call_witness(witness, LeaseRequest::GetTicket).await?;
-        // A group of three cannot change its voters without one of the two. But below its floor,
-        // this replica may lack such a change, so the witness must have reached that floor.
-        let floor = self.inner.floor.lock().log_id;
-        if ticket.log_state.membership_log_id != membership_log_id || ticket.last_log_id < floor {
-            return Ok(());
-        }
+    ) -> Result<bool, ConsensusError> {
+        let ticket: Option<Ticket> = self.call_witness(witness, LeaseRequest::GetTicket).await?;
+        // A group of three cannot change its voters without one of the two, so both must know the same.
+        let peers = self.find_two_peers().filter(|peers| peers.contains(&witness));
+        let excluded = peers.into_iter().flatten().find(|id| *id != witness);
+        let Some((ticket, excluded)) = ticket.zip(excluded).filter(|(ticket, excluded)| {
+            [self.replica_id(), *excluded].iter().all(|id| ticket.peers.contains(id))
+        }) else {
+            return Ok(false);
+        };
         let (expires_at, mut granted_bounds) = (compute_expiry(duration), None);
         self.inner.leases.granted.send_if_modified(|granted| {
             granted.take_if(|lease| lease.expires_at <= Instant::now());
             let lease = granted.get_or_insert_with(|| GrantedLease {
                 witness,
+                excluded,
                 expires_at,
-                bounds: self.get_stored_bounds().raise_to(Bounds { vote: None, log_id: floor }),
+                bounds: self.get_acknowledged_bounds(),
                 is_blocking: false,
             });
-            if lease.witness == witness && !lease.is_blocking {
+            if (lease.witness, lease.excluded) == (witness, excluded) && !lease.is_blocking {
                 lease.expires_at = lease.expires_at.max(expires_at);
                 granted_bounds = Some(lease.bounds);
             }
             false
         });
-        let Some(bounds) = granted_bounds else { return Ok(()) };
-        self.call_witness(witness, LeaseRequest::Grant { ticket, duration, bounds }).await
+        let Some(bounds) = granted_bounds else { return Ok(false) };
+        self.call_witness::<()>(witness, LeaseRequest::Grant { ticket, duration, bounds }).await?;
+        Ok(true)
     }
 
     async fn call_witness<T: DeserializeOwned>(

@@ -162,8 +162,7 @@ impl Connector {
 
     async fn open_connection(&self, address: &str) -> anyhow::Result<Upgraded> {
         let result = self.connect_and_authenticate(address).await;
-        let is_refused = find_error_kind(&result) == Some(ErrorKind::ConnectionRefused);
-        record_connection_attempt(&self.refusals, address, is_refused);
+        record_result(&self.refusals, address, &result);
         result
     }
 
@@ -225,6 +224,18 @@ impl Connector {
                 }
             }
         }
+    }
+}
+
+/// Another failure changes nothing, because a machine that shuts down refuses first and is then silent.
+fn record_result<T>(
+    refusals: &watch::Sender<RefusalTimes>,
+    address: &str,
+    result: &anyhow::Result<T>,
+) {
+    let is_refused = find_error_kind(result) == Some(ErrorKind::ConnectionRefused);
+    if is_refused || result.is_ok() {
+        record_connection_attempt(refusals, address, is_refused);
     }
 }
 
@@ -302,5 +313,25 @@ async fn exchange_frames(
         result = read_replies => result,
         result = write_frames(writer, requests.map(create_frame)) => result,
         result = detect_silence => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_connection_ends_a_refusal() {
+        let refusals = watch::Sender::default();
+        for (error_kind, is_refusing) in [
+            (Some(ErrorKind::TimedOut), false),
+            (Some(ErrorKind::ConnectionRefused), true),
+            (Some(ErrorKind::TimedOut), true),
+            (None, false),
+        ] {
+            let result = error_kind.map_or(Ok(()), |kind| Err(std::io::Error::from(kind).into()));
+            record_result(&refusals, "replica", &result);
+            assert_eq!(refusals.borrow().contains_key("replica"), is_refusing, "{error_kind:?}");
+        }
     }
 }

@@ -1,17 +1,18 @@
 //! A replica restarts while another is down.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::availability_tests::{assert_write_succeeds, list_from_leader};
 use super::cluster::Cluster;
 use super::history::Violation;
 use super::schedule::run_restart_schedule;
 use super::tests::{check_sampled_scenario, sample_seeds, write_through};
-use crate::consensus::ReplicaRole;
 use crate::consensus::floor::FloorMutation;
-use crate::consensus::rpc::{RaftRequest, Request};
+use crate::consensus::rpc::TrafficClass;
+use crate::consensus::{ReplicaId, ReplicaRole};
 
 #[test]
 fn random_faults_with_process_restarts_lose_no_write() {
@@ -166,22 +167,11 @@ fn a_partition_that_moves_to_the_witness_delays_commits_until_the_lease_expires(
 fn a_replica_that_restarts_while_it_catches_up_does_not_wait_for_the_dead_leader() {
     check_sampled_scenario(3, async |cluster| {
         let [leader, current, lagging] = list_from_leader(cluster);
-        let addresses = cluster.list_addresses();
-        cluster.network.state.lock().request_filter =
-            Some(Box::new(move |source, destination, request| {
-                [source, destination] != [&addresses[leader], &addresses[lagging]]
-                    || !matches!(request, Request::Raft { request, .. } if matches!(
-                        request, RaftRequest::AppendEntries(_) | RaftRequest::InstallSnapshot { .. }
-                    ))
-            }));
-        cluster.crash_replica(lagging);
-        cluster.start_replica(lagging);
-        sleep(Duration::from_secs(2)).await;
-        let role = cluster.find_replica(lagging).unwrap().get_status().role;
-        assert_eq!(role, ReplicaRole::CatchingUp);
+        restart_without_entries(cluster, lagging).await;
         cluster.crash_replica(leader);
         cluster.crash_replica(lagging);
         cluster.start_replica(lagging);
+        cluster.network.state.lock().request_filter = None;
         assert_write_succeeds(cluster, current, 5).await;
     });
 }
@@ -200,5 +190,76 @@ fn two_replicas_serve_after_a_short_return_of_the_only_one_with_the_last_entry()
         sleep(Duration::from_millis(150)).await;
         cluster.crash_replica(leader);
         assert_write_succeeds(cluster, first, 5).await;
+    });
+}
+
+#[test]
+fn two_replicas_restart_in_turn_beside_a_dead_one_as_soon_as_each_is_ready() {
+    check_sampled_scenario(3, async |cluster| {
+        cluster.crash_replica(0);
+        sleep(Duration::from_secs(3)).await;
+        for index in [1, 2].into_iter().cycle().take(10) {
+            cluster.find_replica(index).unwrap().transfer_leadership().await;
+            cluster.crash_replica(index);
+            cluster.start_replica(index);
+            let mut leadership = cluster.find_replica(index).unwrap().watch_leadership();
+            let readiness = leadership.wait_for(|leadership| leadership.is_ready);
+            assert!(timeout(Duration::from_secs(5), readiness).await.is_ok(), "index={index}");
+        }
+    });
+}
+
+#[test]
+fn a_learner_that_never_caught_up_does_not_prevent_a_restart_beside_a_dead_replica() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, restarted, dead] = list_from_leader(cluster);
+        let replica = cluster.find_replica(leader).unwrap();
+        replica.promote_replica(ReplicaId(7), "absent", BTreeSet::new()).await.unwrap_err();
+        assert_eq!(replica.get_membership().nodes().count(), 4);
+        cluster.crash_replica(dead);
+        sleep(Duration::from_secs(3)).await;
+        cluster.crash_replica(restarted);
+        cluster.start_replica(restarted);
+        assert_write_succeeds(cluster, restarted, 5).await;
+    });
+}
+
+#[test]
+fn a_replica_that_catches_up_is_the_witness_of_the_current_one() {
+    check_sampled_scenario(3, async |cluster| {
+        let [leader, current, lagging] = list_from_leader(cluster);
+        restart_without_entries(cluster, lagging).await;
+        cluster.crash_replica(leader);
+        sleep(Duration::from_secs(5)).await;
+        cluster.crash_replica(current);
+        cluster.start_replica(current);
+        cluster.network.state.lock().request_filter = None;
+        assert_write_succeeds(cluster, current, 5).await;
+    });
+}
+
+/// Leaves the replica below its floor, with a request filter that drops all entries for it.
+async fn restart_without_entries(cluster: &mut Cluster, index: usize) {
+    let address = cluster.machines[index].address.clone();
+    cluster.network.state.lock().request_filter = Some(Box::new(move |_, destination, request| {
+        destination != address
+            || ![TrafficClass::Replication, TrafficClass::Bulk]
+                .contains(&request.get_traffic_class())
+    }));
+    cluster.crash_replica(index);
+    cluster.start_replica(index);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.find_replica(index).unwrap().get_status().role, ReplicaRole::CatchingUp);
+}
+
+#[test]
+fn a_replica_restarts_beside_one_that_calls_but_accepts_no_connection() {
+    check_sampled_scenario(3, async |cluster| {
+        let [_, restarted, blocked] = list_from_leader(cluster);
+        cluster.block_connections(|_, destination| destination == blocked);
+        sleep(Duration::from_secs(31)).await;
+        cluster.crash_replica(restarted);
+        cluster.start_replica(restarted);
+        assert_write_succeeds(cluster, restarted, 5).await;
     });
 }
