@@ -49,7 +49,7 @@ starts a process that does not know of the lease; a second start from a rolled-b
 | Z is below its floor; the witness is the other follower | 3 s | Commits stop for up to 3 s |
 
 A replica connects again as soon as a connection ends, so a lease exists a few round trips after a process has exited. A restarted witness starts Raft once it holds a lease again,
-or after 2 s, so that the other can restart as soon as it is ready. Groups of five need none beside one dead replica, and
+or after 2 s, so that the other can restart as soon as it is ready. A replica that returns is ready only once the leases of its absence have ended. Groups of five need none beside one dead replica, and
 have none beside two.
 
 ## An entry that only one replica holds
@@ -63,6 +63,7 @@ by that, and Raft's proof that a leader has all committed entries does not depen
 - I first refused X's uncommitted appends during a lease. That needs a retry by the leader, and a check of requests in flight when the lease begins. Holding back the reply needs neither.
 - The first grant of a catch-up ran beside the start of Raft, and a kill just after `members` showed `catching_up` came before it. It now precedes Raft, for at most 200 ms.
 - A reply was recorded as contact when it was read, up to 200 ms after it arrived, so a dead leader seemed to answer after its first refusal.
+- I took a release to be faster than the return that causes it. On 2 of about 200 simulated returns, the witness failed in between, and commits stopped until the expiry.
 - The first version was too narrow [in five ways](bugs/witness-lease-is-missing.md).
 
 ## Tests

@@ -186,6 +186,10 @@ pub enum Action {
         session: SessionId,
         changes: Vec<PoolChange>,
     },
+    /// A host whose invitation the state lacks has proved that a command had this `timestamp`.
+    ReportLostCommand {
+        timestamp: SessionTimestamp,
+    },
 }
 
 impl Action {

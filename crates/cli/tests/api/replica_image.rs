@@ -135,7 +135,7 @@ async fn a_host_of_a_restored_group_of_one_suspends_the_tokens_of_the_image() {
 
 /// A group of one listens for 1.5 s before it starts, and a host then has 2 s to reveal a rollback.
 #[tokio::test]
-async fn a_group_that_starts_accepts_no_token_before_an_invited_host_could_connect() {
+async fn a_group_that_starts_accepts_no_token_before_a_host_could_connect() {
     let machine = Machine::create_image().await;
     let started_at = Instant::now();
     let _image = machine.start_replica("image", "image", 0);

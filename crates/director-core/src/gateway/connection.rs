@@ -10,7 +10,7 @@ use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::channel::HostChannel;
-use super::handshake::authenticate_hello;
+use super::handshake::{authenticate_hello, examine_unknown_host};
 use super::proxied_connection::ProxiedConnection;
 use super::{ForwardedReport, Notice};
 use crate::{DirectorState, Session, SessionId};
@@ -31,7 +31,8 @@ impl HostConnection {
         hello: &Hello,
         timestamp: SessionTimestamp,
     ) -> Result<Self, Rejection> {
-        let (session, host) = authenticate_hello(state, hello, timestamp)?;
+        let (session, host) = authenticate_hello(state, hello, timestamp)
+            .map_err(|rejection| examine_unknown_host(state, hello).err().unwrap_or(rejection))?;
         state.check_invitation(&hello.invitation.compute_hash())?;
         let channel = HostChannel::open(session, host, &hello.intent, timestamp)?;
         let incarnation = channel.incarnation;

@@ -52,7 +52,10 @@ pub fn prepare_hello(
     hello: &Hello,
     timestamp: SessionTimestamp,
 ) -> Result<Option<Action>, Rejection> {
-    let (session, host) = authenticate_hello(state, hello, timestamp)?;
+    let (session, host) = match authenticate_hello(state, hello, timestamp) {
+        Ok(authenticated) => authenticated,
+        Err(rejection) => return examine_unknown_host(state, hello)?.map(Some).ok_or(rejection),
+    };
     let (nonce, instance, addresses) = match hello.intent {
         HelloIntent::Join { nonce, instance, ref addresses } => (nonce, instance, addresses),
         HelloIntent::Resume(checkpoint) => {
@@ -110,11 +113,23 @@ pub fn find_proven_timestamp(state: &DirectorState, hello: &Hello) -> Option<Ses
     Some(checkpoint.get_latest_timestamp())
 }
 
+fn find_checkpoint(hello: &Hello) -> Option<Checkpoint> {
+    match hello.intent {
+        HelloIntent::Join { .. } => Some(hello.retained.as_ref()?.checkpoint),
+        HelloIntent::Resume(checkpoint) => Some(checkpoint),
+    }
+}
+
+pub(super) fn examine_unknown_host(
+    state: &DirectorState,
+    hello: &Hello,
+) -> Result<Option<Action>, Rejection> {
+    let Some(checkpoint) = find_checkpoint(hello) else { return Ok(None) };
+    state.examine_unknown_host(&derive_credentials(hello), checkpoint)
+}
+
 fn find_proven_checkpoint(session: &Session, hello: &Hello) -> Option<Checkpoint> {
-    let checkpoint = match hello.intent {
-        HelloIntent::Join { .. } => hello.retained.as_ref()?.checkpoint,
-        HelloIntent::Resume(checkpoint) => checkpoint,
-    };
+    let checkpoint = find_checkpoint(hello)?;
     session.signer.derive_host_signer(&derive_credentials(hello)).verify_checkpoint(checkpoint)
 }
 

@@ -126,6 +126,7 @@ impl DirectorState {
     /// Returns the result and the session that the command created, changed or ended.
     /// An error changes nothing but the clock floor, the rules version and an idempotency key.
     pub fn apply_command(&mut self, command: &Command) -> (CommandResult, Option<SessionId>) {
+        self.record_group_start(command);
         self.clock_floor = self.clock_floor.max(command.timestamp);
         self.migrate_state(command.rules_version);
         match self.apply_action(self.clock_floor, command) {
@@ -228,11 +229,16 @@ impl DirectorState {
                 }),
             Action::StartGroup { start_id, signer } => {
                 self.start_group(command.rules_version, *start_id, *signer);
-                self.record_group_start(command.rules_version);
                 Ok((Response::Done, None))
             }
             Action::StartEpoch { session, host, checkpoint, has_conflicting_update } => {
                 self.record_rollback(command, *session, *host, checkpoint, *has_conflicting_update)
+            }
+            Action::ReportLostCommand { timestamp } => {
+                if self.is_unreported_loss(*timestamp) {
+                    self.suspend_credentials();
+                }
+                Ok((Response::Done, None))
             }
             Action::ConfirmRestore => {
                 self.confirm_restore();

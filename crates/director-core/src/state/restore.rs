@@ -14,7 +14,9 @@ use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::{Audience, CrewToken, DirectorState, Outcome, Quirk, Session, SessionId};
-use crate::{Command, CommandError, HostCredentials, Response, RulesVersion};
+use crate::{Action, Command, CommandError, HostCredentials, Response, RulesVersion};
+
+const MAX_START_GAPS: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Suspension {
@@ -22,9 +24,10 @@ pub(super) struct Suspension {
     hashes: Option<OrdSet<SecretHash>>,
     /// The latest suspension or confirmation, which covers each loss before this time.
     changed_at: SessionTimestamp,
-    /// The latest start of the group, which may have followed a rollback of every disk.
+    /// For the latest starts of the group, the time of the previous command and that of the start.
+    /// A command between the two was lost in a rollback of every disk.
     #[serde(default)]
-    group_started_at: SessionTimestamp,
+    start_gaps: Vec<(SessionTimestamp, SessionTimestamp)>,
 }
 
 impl DirectorState {
@@ -81,7 +84,7 @@ impl DirectorState {
                 invitations.entry(host).and_modify(|it| it.is_suspended = hashes.is_some());
             }
         }
-        self.suspension = Suspension { hashes, changed_at: self.clock_floor, ..self.suspension };
+        (self.suspension.hashes, self.suspension.changed_at) = (hashes, self.clock_floor);
     }
 
     /// Changes with each suspension and confirmation, which concern every session.
@@ -89,18 +92,50 @@ impl DirectorState {
         (self.is_restore_unconfirmed(), self.suspension.changed_at)
     }
 
-    pub(super) fn record_group_start(&mut self, rules_version: RulesVersion) {
-        if !rules_version.has_quirk(Quirk::UnrecordedGroupStart) {
-            self.suspension.group_started_at = self.clock_floor;
+    /// Call it before `command` advances the clock floor.
+    pub(super) fn record_group_start(&mut self, command: &Command) {
+        if matches!(command.action, Action::StartGroup { .. })
+            && !command.rules_version.has_quirk(Quirk::UnrecordedGroupStart)
+        {
+            let gaps = &mut self.suspension.start_gaps;
+            gaps.push((self.clock_floor, self.clock_floor.max(command.timestamp)));
+            gaps.drain(..gaps.len().saturating_sub(MAX_START_GAPS));
         }
     }
 
-    /// Returns the time of the latest start of the group, if a host could still reveal that it has
-    /// lost the revocation of a token.
+    /// Returns the time of the latest start of the group, if it has a valid token, whose revocation
+    /// a host could still reveal.
     pub fn find_unchecked_start(&self) -> Option<SessionTimestamp> {
-        let has_invitation = self.sessions.values().any(|session| !session.invitations.is_empty());
-        let has_valid_token = self.tokens.keys().any(|hash| !self.is_suspended(hash));
-        (has_invitation && has_valid_token).then_some(self.suspension.group_started_at)
+        let (_, started_at) = self.suspension.start_gaps.last()?;
+        self.tokens.keys().any(|hash| !self.is_suspended(hash)).then_some(*started_at)
+    }
+
+    fn is_in_start_gap(&self, timestamp: SessionTimestamp) -> bool {
+        self.suspension.start_gaps.iter().any(|(start, end)| *start < timestamp && timestamp < *end)
+    }
+
+    /// Returns whether a command with `timestamp` was lost, and no suspension has covered that.
+    pub(super) fn is_unreported_loss(&self, timestamp: SessionTimestamp) -> bool {
+        self.is_in_start_gap(timestamp) && timestamp >= self.suspension.changed_at
+    }
+
+    /// Examines the `checkpoint` of a host with unknown `credentials`, whose invitation a rollback may
+    /// have lost. Fails while that host can keep its media, until the confirmation.
+    pub(crate) fn examine_unknown_host(
+        &self,
+        credentials: &HostCredentials,
+        checkpoint: Checkpoint,
+    ) -> Result<Option<Action>, Rejection> {
+        let proven = self.signer.derive_host_signer(credentials).verify_checkpoint(checkpoint);
+        match proven.map(|checkpoint| checkpoint.timestamp) {
+            Some(timestamp) if self.is_unreported_loss(timestamp) => {
+                Ok(Some(Action::ReportLostCommand { timestamp }))
+            }
+            Some(timestamp) if self.is_in_start_gap(timestamp) && self.is_restore_unconfirmed() => {
+                Err(create_suspension_rejection())
+            }
+            _ => Ok(None),
+        }
     }
 
     /// Lists the sessions with a host that could reveal the loss of an update.

@@ -65,6 +65,8 @@ pub(super) struct StorageReport {
     pub seed_addresses: Vec<String>,
     pub is_leader: bool,
     pub token_hash: [u8; 32],
+    /// The voter that its lease excludes.
+    pub excluded: Option<ReplicaId>,
     /// Only in the reply to [`Request::PrepareStart`].
     pub lease: Option<InheritedLease>,
 }
@@ -140,6 +142,7 @@ impl<S: ReplicatedState> Consensus<S> {
             },
             is_leader: leadership.is_leader,
             token_hash: config.token_hash,
+            excluded: self.inner.leases.get_excluded_peer(),
             lease: None,
         }
     }

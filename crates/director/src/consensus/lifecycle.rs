@@ -195,9 +195,12 @@ impl<S: ReplicatedState> Consensus<S> {
         };
         tokio::join!(enable_elections, self.join_group());
         let read_state = || self.read_linearizable(|_| ());
-        while run_hedged(READINESS_READ_INTERVAL, read_state).await.is_err() {
-            sleep(LEADERSHIP_REFRESH_INTERVAL).await;
-        }
+        let confirm_state = async {
+            while run_hedged(READINESS_READ_INTERVAL, read_state).await.is_err() {
+                sleep(LEADERSHIP_REFRESH_INTERVAL).await;
+            }
+        };
+        tokio::join!(confirm_state, self.wait_for_released_leases());
         tracing::info!(replica_id = %self.replica_id(), "the replica is ready");
         self.inner.leadership.send_modify(|leadership| leadership.is_ready = true);
         loop {

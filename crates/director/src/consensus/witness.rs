@@ -11,15 +11,17 @@ use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use openraft::BasicNode;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::floor::{Bounds, POLL_TIMEOUT};
+use super::floor::{Bounds, POLL_TIMEOUT, StorageReport};
 use super::replica::{Consensus, ReplicaConfig};
-use super::rpc::{RaftRequest, RefusalTimes, Reply, encode_reply};
+use super::rpc::{RaftRequest, Reply, encode_reply};
 use super::types::{ConsensusError, LogId, ReplicaId, ReplicatedState};
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
@@ -182,6 +184,10 @@ impl Leases {
         self.granted.send_replace(Some(lease));
     }
 
+    pub fn get_excluded_peer(&self) -> Option<ReplicaId> {
+        self.get_granted_lease().map(|lease| lease.excluded)
+    }
+
     fn get_granted_lease(&self) -> Option<GrantedLease> {
         self.granted.borrow().filter(|lease| lease.expires_at > Instant::now())
     }
@@ -268,8 +274,7 @@ impl<S: ReplicatedState> Consensus<S> {
     pub(super) async fn exchange_initial_leases(&self) {
         let leases = &self.inner.leases;
         leases.has_floor.store(true, Ordering::Relaxed);
-        if let Some((witness, duration)) = self.choose_witness(&RefusalTimes::new(), Instant::now())
-        {
+        if let Some((witness, duration)) = self.choose_witness(Instant::now()) {
             timeout(RENEWAL_INTERVAL, self.grant_lease(witness, duration)).await.ok();
         }
         if leases.expects_lease.swap(false, Ordering::Relaxed) {
@@ -281,13 +286,40 @@ impl<S: ReplicatedState> Consensus<S> {
         }
     }
 
+    /// Waits until no lease is left from this replica's absence and catch-up, or for a timeout. Once it
+    /// is ready, an operator may stop the next replica, which may be a witness.
+    pub(super) async fn wait_for_released_leases(&self) {
+        let Some(peers) = self.find_two_peers() else { return };
+        let (membership, leases) = (self.get_membership(), &self.inner.leases);
+        let wait_for_peer = async |node: &BasicNode| {
+            let excludes_self = |report: StorageReport| report.excluded == Some(self.replica_id());
+            while self.fetch_report(&node.addr).await.is_ok_and(excludes_self) {
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        let releases = async {
+            // Beside a replica that is down, the leases must stay.
+            while self.choose_witness(Instant::now()).is_none() {
+                if leases.get_excluded_peer().is_none() {
+                    join_all(
+                        peers.iter().filter_map(|id| membership.get_node(id)).map(wait_for_peer),
+                    )
+                    .await;
+                    return;
+                }
+                sleep(RETRY_INTERVAL / 5).await;
+            }
+        };
+        timeout(self.get_timeout_factor() * POLL_TIMEOUT, releases).await.ok();
+    }
+
     /// Grants, renews and releases this replica's lease.
     pub(super) async fn maintain_lease(&self) -> Infallible {
         let (leases, started_at) = (&self.inner.leases, Instant::now());
         let mut refusals = self.inner.transport.watch_refusals();
         loop {
-            let refusal_times = refusals.borrow_and_update().clone();
-            let choice = self.choose_witness(&refusal_times, started_at);
+            refusals.mark_unchanged();
+            let choice = self.choose_witness(started_at);
             let mut interval = RENEWAL_INTERVAL;
             match (leases.get_granted_lease(), choice) {
                 (Some(lease), _)
@@ -318,13 +350,10 @@ impl<S: ReplicatedState> Consensus<S> {
 
     /// Returns the witness and the duration of the lease that this replica should grant. Any choice
     /// is safe; a wrong one stops commits for up to that duration if the witness fails.
-    fn choose_witness(
-        &self,
-        refusal_times: &RefusalTimes,
-        started_at: Instant,
-    ) -> Option<(ReplicaId, Duration)> {
+    fn choose_witness(&self, started_at: Instant) -> Option<(ReplicaId, Duration)> {
         let (membership, [first, second]) = (self.get_membership(), self.find_two_peers()?);
         let witness = self.inner.leases.get_granted_lease().map(|lease| lease.witness);
+        let refusal_times = self.inner.transport.watch_refusals().borrow().clone();
         let is_down = |id: ReplicaId| {
             let refused_at =
                 membership.get_node(&id).and_then(|node| refusal_times.get(&node.addr));

@@ -83,7 +83,8 @@ impl Driver {
             let _permit = self.wait_for_join_permit(socket).await?;
             self.submit_action(action).await.map_err(convert_error)?;
             let get_epoch = |state: &DirectorState| {
-                state.find_session(&hello.session).map(|session| session.epoch_revision)
+                let session = state.find_session(&hello.session);
+                (session.map(|session| session.epoch_revision), state.is_restore_unconfirmed())
             };
             if consensus.read_local(get_epoch) > get_epoch(&state) {
                 tracing::warn!(

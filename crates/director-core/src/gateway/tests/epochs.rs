@@ -847,6 +847,36 @@ fn a_rollback_that_another_session_reveals_closes_the_connections_of_this_one() 
 }
 
 #[test]
+fn a_host_reveals_a_rollback_that_has_lost_its_invitation() {
+    for is_rollback in [true, false] {
+        let mut replica = Replica::new(2);
+        start_group(&mut replica, 100);
+        let revocation =
+            Action::RevokeInvitation { session: SESSION_NAME.into(), host: "h0".into() };
+        replica.apply_action(revocation.clone()).unwrap();
+        let image = replica.state.clone();
+        replica.timestamp.0 += SECOND_US;
+        replica.invite_host(0);
+        replica.connect_host(&create_join(0, 1)).unwrap();
+        let resume = replica.create_resume(0);
+        replica.apply_action(revocation).unwrap();
+        if is_rollback {
+            replica.state = image;
+        }
+        for start_id in [101, 102] {
+            replica.timestamp.0 += SECOND_US;
+            start_group(&mut replica, start_id);
+        }
+        let result = match is_rollback {
+            true => reveal_loss(&mut replica, &resume),
+            false => replica.connect_host(&resume),
+        };
+        assert!(matches!(result.err(), Some(Rejection::Unauthorized(_))));
+        assert!(!replica.state.is_restore_unconfirmed());
+    }
+}
+
+#[test]
 fn one_confirmation_covers_a_loss_that_a_later_host_reveals() {
     let (mut replica, backup, _) = create_replica_with_backup();
     let resume = replica.create_resume(0);
