@@ -25,7 +25,7 @@ Y and Z have the same inputs as when X died just before the entry and Z restarte
 
 1. Z gets a *ticket* from Y: a nonce, Y's clock, and the state of Y's log.
 2. Z stops passing votes and acknowledgements of uncommitted entries to or from X, for the duration plus 1/64. It still
-   processes their requests, and only holds back the replies. It then sends the ticket back, with the greatest vote and log ID that it had at that moment.
+   processes their requests, and only holds back the replies. It asks X for no vote, and does not answer X while it campaigns. It then sends the ticket back, with the greatest vote and log ID that it had at that moment.
 3. Y counts the duration from the ticket, so a delayed grant expires earlier and never later. Z renews every 200 ms.
 4. When Z holds back a reply, or X returns, Z asks Y to drop the lease, which takes one round trip. Without an answer it waits for the expiry.
 5. Z's next process polls Y, which changes the nonce and hands over a valid lease. The floor is the maximum of Y's storage, Y's own floor and the lease's bounds.

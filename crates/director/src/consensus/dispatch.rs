@@ -48,9 +48,19 @@ impl<S: ReplicatedState> Consensus<S> {
                 if is_quorum_request || matches!(request, RaftRequest::Heartbeat(_)) {
                     self.inner.leases.record_contact(sender);
                 }
+                let reveals_vote = !matches!(
+                    request,
+                    RaftRequest::CompareClocks
+                        | RaftRequest::Lease(_)
+                        | RaftRequest::ReadLog { .. }
+                );
                 let handler = async {
                     let reply = self.handle_raft_request(sender, request).await;
-                    if is_quorum_request {
+                    // The witness may not know the term of this replica's candidacy.
+                    let is_candidate = self.inner.log_store.get_vote().is_some_and(|vote| {
+                        !vote.committed && vote.leader_id.node_id == self.replica_id()
+                    });
+                    if is_quorum_request || (reveals_vote && is_candidate) {
                         self.inner.leases.wait_until_permitted(sender).await;
                     }
                     reply

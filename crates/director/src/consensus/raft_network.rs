@@ -113,6 +113,12 @@ impl RaftClient {
         request: RaftRequest,
         timeout: Duration,
     ) -> Result<T, Unreachable<TypeConfig>> {
+        // The witness must know each term in which this replica has asked for a vote.
+        if matches!(request, RaftRequest::PreVote(_) | RaftRequest::Vote(_))
+            && self.leases.get_excluded_peer() == Some(self.target)
+        {
+            return Err(Unreachable::new(&std::io::Error::other("a lease excludes the target")));
+        }
         let is_quorum_request = request.is_quorum_request();
         let request = self.continuity.create_request(self.target, request);
         let reply = self.transport.send_request(&self.address, request);

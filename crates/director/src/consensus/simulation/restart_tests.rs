@@ -263,3 +263,21 @@ fn a_replica_restarts_beside_one_that_calls_but_accepts_no_connection() {
         assert_write_succeeds(cluster, restarted, 5).await;
     });
 }
+
+/// After a rollback, the grantor would otherwise lead an earlier term and then meet its own later vote.
+#[test]
+fn a_grantor_reveals_no_term_of_its_own_that_its_witness_lacks() {
+    check_sampled_scenario(3, async |cluster| {
+        let [witness, grantor, excluded] = list_from_leader(cluster);
+        cluster.network.state.lock().refuses_blocked_links = true;
+        cluster.isolate_replicas(&[excluded]);
+        sleep(Duration::from_secs(2)).await;
+        cluster.isolate_replicas(&[witness]);
+        let [grantor, excluded] = [grantor, excluded].map(|it| cluster.find_replica(it).unwrap());
+        for _ in 0..100 {
+            sleep(Duration::from_millis(50)).await;
+            let vote = excluded.inner.log_store.get_vote().unwrap();
+            assert_ne!(vote.leader_id.node_id, grantor.replica_id());
+        }
+    });
+}
