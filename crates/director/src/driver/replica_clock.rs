@@ -62,6 +62,8 @@ struct UnverifiedGap {
     length_us: i64,
     detected_at: MonotonicTime,
     confirmers: BTreeSet<ReplicaId>,
+    /// Whether `confirmers` are a majority.
+    is_confirmed: bool,
     refuters: BTreeSet<ReplicaId>,
 }
 
@@ -129,6 +131,7 @@ impl ReplicaClock {
                 length_us,
                 detected_at: self.now,
                 confirmers: BTreeSet::new(),
+                is_confirmed: false,
                 refuters: BTreeSet::new(),
             });
         }
@@ -173,13 +176,11 @@ impl ReplicaClock {
         sender: ReplicaId,
         claim: ClockClaim,
     ) {
-        let confirmed = self.gap.take_if(|gap| {
-            gap.confirmers.extend(gap.is_claimed_by(claim).then_some(sender));
-            gap.is_short() && 2 * gap.confirmers.intersection(voters).count() > voters.len()
-        });
-        if let Some(gap) = confirmed {
-            self.group.observe_lower_bound(self.now, gap.paused_clock.get_timestamp(self.now));
+        if let Some(gap) = self.gap.as_mut().filter(|gap| gap.is_claimed_by(claim)) {
+            gap.confirmers.insert(sender);
+            gap.is_confirmed |= 2 * gap.confirmers.intersection(voters).count() > voters.len();
         }
+        self.verify_gap();
     }
 
     pub fn handle_refutation(
@@ -200,10 +201,12 @@ impl ReplicaClock {
         let unix_reading_us = (self.group.get_unix_time(self.now).zip(gap.lead_us))
             .map_or(0, |(unix_time, lead_us)| unix_time.0.saturating_add_signed(lead_us));
         let reading_us = self.group.get_timestamp(self.now).0.max(unix_reading_us);
-        let max_error_us = match gap.is_exact {
-            _ if gap.is_short() => MAX_CLAIM_LEAD_US,
-            true => MAX_VERIFICATION_ERROR_US,
-            false => SUSPEND_RESOLUTION_US.cast_unsigned(),
+        // A confirmation shows that the delay of the reports explains their error.
+        let max_error_us = match gap.is_confirmed {
+            _ if !gap.is_exact => SUSPEND_RESOLUTION_US.cast_unsigned(),
+            true if gap.is_short() => MAX_SHORT_GAP_US.cast_unsigned(),
+            false if gap.is_short() || self.group.has_peer_majority() => MAX_CLAIM_LEAD_US,
+            _ => MAX_VERIFICATION_ERROR_US,
         };
         let is_unrefuted = gap.is_short()
             && gap.refuters.is_empty()
@@ -340,6 +343,18 @@ mod tests {
             let error_us = measure_max_error_us(|time_us| Some([add_jumps(time_us); 2]));
             // The replica also omits the real time since its previous reading, until the next report.
             assert!(error_us <= STEP_US, "jump_us={jump_us} error_us={error_us}");
+        }
+    }
+
+    #[test]
+    fn a_jump_during_a_pause_does_not_move_the_session_clock() {
+        for (pause_us, jump_us) in [(1_200_000, 500_000), (5_000_000, 100_000), (400_000, 300_000)]
+        {
+            let error_us = measure_max_error_us(|time_us| match time_us - 10_000_000 {
+                ..0 => Some([time_us; 2]),
+                since_us => (since_us >= pause_us).then_some([time_us + jump_us; 2]),
+            });
+            assert!(error_us < 1000, "pause_us={pause_us} jump_us={jump_us} error_us={error_us}");
         }
     }
 

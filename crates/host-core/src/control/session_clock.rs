@@ -270,6 +270,16 @@ fn compute_offset(timestamp: SessionTimestamp, local_time: MonotonicTime) -> i64
 mod tests {
     use super::*;
 
+    /// A suspend stops the monotonic clock, so it leaves no gap for a peer to decide.
+    #[test]
+    #[should_panic(expected = "the clock lags")]
+    fn known_issue_a_suspend_during_a_director_outage_leaves_the_clock_behind() {
+        let (now, peer_timestamp) = (MonotonicTime(100_000), SessionTimestamp(3_100_000));
+        let mut clock = SessionClock::new(MonotonicTime(0), SessionTimestamp(0));
+        clock.record_peer_exchange(now, now, peer_timestamp);
+        assert_eq!(clock.get_verified_timestamp(now), Some(peer_timestamp), "the clock lags");
+    }
+
     #[test]
     fn a_lagging_peer_does_not_turn_a_pause_into_a_jump() {
         const START_US: u64 = 100_000_000;
