@@ -315,6 +315,8 @@ impl Member {
         self.hidden_peers.retain(|host| manifest.hosts.contains_key(host));
         self.publisher.apply_manifest(&manifest);
         self.relay.delivery.apply_manifest(now, &manifest);
+        self.relay.spare_capacity_hosts =
+            manifest.hosts.keys().copied().filter(|id| manifest.is_monitor(*id)).collect();
         self.retain_peers(outputs, now, |host| manifest.hosts.contains_key(&host));
         let sum_bitrates = |is_counted: &dyn Fn(&Track) -> bool| {
             (manifest.tracks.values().filter(|track| is_counted(track)))

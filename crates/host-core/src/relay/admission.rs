@@ -55,6 +55,8 @@ enum Tier {
     Dormant,
     /// An offload whose receiver still has its previous supplier.
     Trial,
+    /// The crew's monitors get only what the broadcasts leave.
+    Monitor,
     /// A child that has found another supplier on request.
     Released,
 }
@@ -112,7 +114,7 @@ impl Candidate {
             Precedence::PlannedBackup { cause, .. } => cause.0 >= RepairCause::Declined,
             precedence => precedence == Precedence::CorroboratedFailure,
         };
-        self.is_adaptive && (is_child || is_orphan || self.is_starved)
+        self.is_adaptive && self.tier != Tier::Monitor && (is_child || is_orphan || self.is_starved)
     }
 }
 
@@ -197,6 +199,7 @@ pub(super) fn send_decline(links: &mut Links, peer: HostId, stream: StreamId, ro
 pub(super) fn find_copies_over_budget(
     links: &Links,
     streams: &Streams,
+    monitor_hosts: &BTreeSet<HostId>,
     offloader: &mut Offloader,
 ) -> (Restrictions, UplinkBudget) {
     let estimate_bps = links.endpoint.uplink_estimate_bps();
@@ -225,6 +228,7 @@ pub(super) fn find_copies_over_budget(
             Candidate {
                 tier: match precedence {
                     _ if links.now < output.released_until => Tier::Released,
+                    _ if monitor_hosts.contains(&output.host) => Tier::Monitor,
                     Precedence::OtherLease {
                         is_starved: Reverse(false),
                         cause: Reverse(RepairCause::Offload),
@@ -271,7 +275,7 @@ pub(super) fn find_copies_over_budget(
         } else if candidate.precedence == Precedence::BypassedChild {
             Some(Restriction::Bypassed)
         } else {
-            if candidate.is_starved && !has_decreased {
+            if candidate.is_starved && !has_decreased && candidate.tier != Tier::Monitor {
                 offloader.record_shortfall(links.now, candidate.bitrate_bps - budget.remaining_bps);
             }
             Some(Restriction::Shed)

@@ -55,6 +55,8 @@ type Streams = SmallMap<StreamId, Box<Stream>>;
 pub(crate) struct Relay {
     streams: Streams,
     pub delivery: Delivery,
+    /// The hosts with the role `monitor`.
+    pub spare_capacity_hosts: BTreeSet<HostId>,
     /// The peers that get fast heartbeats: those that this host supplies, and their distant backups.
     monitoring_hosts: BTreeSet<HostId>,
     leaving: bool,
@@ -77,6 +79,7 @@ impl Relay {
             streams: Streams::default(),
             delivery: Delivery::new(now, keyring),
             monitoring_hosts: BTreeSet::new(),
+            spare_capacity_hosts: BTreeSet::new(),
             leaving: false,
             backlog: BacklogMonitor::default(),
             budget: UplinkBudget::default(),
@@ -367,8 +370,12 @@ impl Relay {
         for position in self.streams.values_mut().flat_map(|stream| stream.positions.values_mut()) {
             position.review_subscriptions(&self.delivery);
         }
-        let (restrictions, budget) =
-            admission::find_copies_over_budget(links, &self.streams, &mut self.offloader);
+        let (restrictions, budget) = admission::find_copies_over_budget(
+            links,
+            &self.streams,
+            &self.spare_capacity_hosts,
+            &mut self.offloader,
+        );
         self.budget = budget;
         if restrictions.values().any(|it| *it != admission::Restriction::Suspended) {
             self.restricted_at = links.now;

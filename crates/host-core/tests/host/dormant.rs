@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::manifest::HostRole;
 use trackmesh_protocol::route::Route;
 
 use crate::network::Network;
@@ -64,4 +65,18 @@ fn a_declined_dormant_child_learns_the_route_and_finds_another_supplier() {
     network.assert_all_delivered(&[1, 2]);
     let sequences = network.get_sequences(3);
     assert!(sequences.ends_with(&Vec::from_iter(90..120)), "sequences={sequences:?}");
+}
+
+/// Each uplink carries two copies. The monitor is the first child, and nobody else can supply the last.
+#[test]
+fn the_copy_for_a_monitor_displaces_none_for_a_broadcast() {
+    let mut network = Network::with_uplink(4, 4_000_000);
+    let monitor = network.get_host_id(1);
+    Arc::make_mut(&mut network.manifest).hosts.get_mut(&monitor).unwrap().role = HostRole::Monitor;
+    network.hosts = (0..4).map(|index| network.start_host(index, 1, Vec::new())).collect();
+    network.drop_rule = Box::new(|source, destination, _| source.min(destination) > 0);
+    network.advance_time(1000);
+    network.set_route(&[(1, 0, None), (2, 0, None), (3, 0, None)]);
+    network.publish_frames(90);
+    network.assert_all_delivered(&[2, 3]);
 }
