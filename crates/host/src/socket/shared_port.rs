@@ -2,7 +2,8 @@
 //!
 //! No datagram names its session. As in a NAT, it goes to the hosts that have recently sent to its
 //! source. One from another source goes to all hosts, of which at most one can authenticate it, and
-//! that host's reply creates the entry. Each host sends on its own thread and has its own queue.
+//! that host's reply creates the entry. So does an ICE check, because its source may have moved to
+//! another session. Each host sends on its own thread and has its own queue.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -31,6 +32,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(2);
 /// that send to their IP address.
 const BROADCAST_COPY_INTERVAL: Duration = Duration::from_micros(50);
 const BROADCAST_BURST: Duration = Duration::from_secs(1);
+/// The message type of an ICE check (RFC 8489, section 5). Only a link without a path sends any.
+const STUN_BINDING_REQUEST: [u8; 2] = [0x00, 0x01];
 
 #[derive(Default)]
 struct Queue {
@@ -73,17 +76,26 @@ struct Dispatcher {
 impl Dispatcher {
     fn dispatch_message(&self, now: Instant, message: &RecvMeta, bytes: &[u8]) {
         let inboxes = self.inboxes.read();
-        let recipients = (inboxes.get(&SourceFilter::Address(message.addr)))
-            .or_else(|| {
-                inboxes.get(&SourceFilter::Any).filter(|all| self.admit_broadcast(now, all.len()))
-            })
-            .or_else(|| inboxes.get(&SourceFilter::Ip(message.addr.ip())));
+        let select_all = |burst| {
+            inboxes
+                .get(&SourceFilter::Any)
+                .filter(|all| self.admit_broadcast(now, all.len(), burst))
+        };
+        let recipients = match inboxes.get(&SourceFilter::Address(message.addr)) {
+            // Half of the budget stays for the sources that have no other way in.
+            known @ Some(_) if bytes.starts_with(&STUN_BINDING_REQUEST) => {
+                select_all(BROADCAST_BURST / 2).or(known)
+            }
+            known @ Some(_) => known,
+            None => select_all(BROADCAST_BURST)
+                .or_else(|| inboxes.get(&SourceFilter::Ip(message.addr.ip()))),
+        };
         recipients.into_iter().flatten().for_each(|inbox| inbox.push_message(message, bytes));
     }
 
-    fn admit_broadcast(&self, now: Instant, copy_count: usize) -> bool {
+    fn admit_broadcast(&self, now: Instant, copy_count: usize, burst: Duration) -> bool {
         let mut refilled_at = self.broadcast_refilled_at.lock();
-        let is_admitted = *refilled_at < now + BROADCAST_BURST;
+        let is_admitted = *refilled_at < now + burst;
         if is_admitted {
             *refilled_at = now.max(*refilled_at) + BROADCAST_COPY_INTERVAL * copy_count as u32;
         }

@@ -59,3 +59,15 @@ async fn a_flood_fills_only_one_queue_and_known_ip_addresses_still_pass() {
     dispatch_datagrams(&port, ([127, 0, 0, 2], 2), 1);
     assert_eq!(count_datagrams(&sockets), [0, 1]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn ice_checks_from_a_known_source_reach_all_hosts_on_half_of_the_budget() {
+    let (port, sockets) = open_sockets();
+    record_destination(&sockets[0], PEER);
+    let mut message = RecvMeta::default();
+    (message.addr, message.len, message.stride) = (PEER, 2, 2);
+    (0..6000).for_each(|_| port.dispatcher.dispatch_message(Instant::now(), &message, &[0, 1]));
+    assert_eq!(count_datagrams(&sockets), [6000, 5000]);
+    dispatch_datagrams(&port, ([127, 0, 0, 3], 1), 1);
+    assert_eq!(count_datagrams(&sockets), [1, 1]);
+}
