@@ -109,6 +109,13 @@ async fn a_restored_token_works_only_once_an_administrator_has_confirmed_it() {
         let (status, reply) = send_request(director.build_request(method, path)).await;
         assert_eq!((status, &reply["code"]), (403, &json!("restore_unconfirmed")), "path={path}");
     }
+    let send_unknown_heartbeat = async |director: &mut Director| {
+        let token = std::mem::replace(&mut director.token, "unknown".into());
+        let request = director.build_request(Method::POST, "/v1/relay-heartbeats");
+        director.token = token;
+        send_request(request).await.0
+    };
+    assert_eq!(send_unknown_heartbeat(&mut director).await, 403);
 
     let group =
         archive.read_file("new.toml").replace("127.0.0.1:7400", &director.address.to_string());
@@ -119,6 +126,7 @@ async fn a_restored_token_works_only_once_an_administrator_has_confirmed_it() {
     assert_eq!(send_request(director.build_request(Method::GET, "/v1/sessions")).await.0, 403);
     archive.run_command(&format!("{arguments} --yes")).await;
     assert_eq!(send_request(director.build_request(Method::GET, "/v1/sessions")).await.0, 200);
+    assert_eq!(send_unknown_heartbeat(&mut director).await, 401);
 }
 
 #[tokio::test]

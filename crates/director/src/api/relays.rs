@@ -1,8 +1,9 @@
 //! The machines of the relay pool: their credentials, and their heartbeats.
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use futures_util::future::join_all;
 use trackmesh_director_core::{
     Action, CommandError, CrewToken, DirectorState, MachineReport, PoolChange, Role, Session,
@@ -93,7 +94,7 @@ pub(super) async fn revoke_relay(
     responses((status = 200, body = RelayAssignments)))]
 pub(super) async fn submit_heartbeat(
     State(api): State<ApiState>,
-    RelayAccess(caller): RelayAccess,
+    HeartbeatAccess(caller): HeartbeatAccess,
     ApiJson(heartbeat): ApiJson<RelayHeartbeat>,
 ) -> Result<Json<RelayAssignments>, Problem> {
     validate_range("uplink_limit_bps", heartbeat.uplink_limit_bps, POOL_UPLINK_RANGE_BPS)
@@ -129,4 +130,22 @@ async fn invite_relay(
     }
     let load_bps = session.get_pool_load_bps(host);
     Some(RelayAssignment { session: session.name.to_string(), invitation, load_bps })
+}
+
+/// A machine exits on status 401. While a restore is unconfirmed, which may only have lost its
+/// credential, it is refused like one whose credential is suspended.
+pub(super) struct HeartbeatAccess(Caller);
+
+impl FromRequestParts<ApiState> for HeartbeatAccess {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, api: &ApiState) -> Result<Self, Problem> {
+        let is_unconfirmed = || api.consensus.read_local(DirectorState::is_restore_unconfirmed);
+        match RelayAccess::from_request_parts(parts, api).await {
+            Err(problem) if problem.status == 401 && is_unconfirmed() => {
+                Err(convert_error(CommandError::RestoreUnconfirmed))
+            }
+            access => Ok(Self(access?.0)),
+        }
+    }
 }
