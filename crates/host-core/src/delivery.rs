@@ -3,7 +3,7 @@
 mod authentication;
 mod rendition_switch;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +23,8 @@ use crate::edit_witness::EditWitness;
 use crate::encryption::Keyring;
 use crate::event::{DeliveredFrame, EARLY_LANE_COUNT, HostEvent};
 use crate::links::{FRAME_LIFETIME, Links, to_microseconds_u32};
-use crate::message::{FrameHeader, FrameType, Signal};
+use crate::message::{FrameHeader, FrameType};
+use crate::publish::RequestBackoff;
 use crate::publish::find_earliest_content;
 use crate::relay::CachedFrame;
 use crate::relay::former_children::FormerChildren;
@@ -199,7 +200,7 @@ pub(crate) struct Delivery {
     pub former_children: FormerChildren,
     keyframe_requests: Vec<StreamId>,
     /// The tracks that need a keyframe and have delivered no frame since.
-    unrequested_keyframes: BTreeSet<TrackId>,
+    awaited_keyframes: BTreeMap<TrackId, RequestBackoff>,
 }
 
 impl Delivery {
@@ -216,7 +217,7 @@ impl Delivery {
             off_air: OffAirRecord::default(),
             former_children: FormerChildren::new(),
             keyframe_requests: Vec::new(),
-            unrequested_keyframes: BTreeSet::new(),
+            awaited_keyframes: BTreeMap::new(),
         }
     }
 
@@ -358,10 +359,14 @@ impl Delivery {
         };
         let Some(Continuity { early_lane, previous_sequence, gap }) = continuity else { return };
 
-        self.unrequested_keyframes.remove(&stream.track);
         track.needs_keyframe = segment.route.kind == TrackKind::Video
             && !header.is_keyframe()
             && (gap || track.needs_keyframe);
+        if track.needs_keyframe {
+            self.awaited_keyframes.entry(stream.track).or_default();
+        } else {
+            self.awaited_keyframes.remove(&stream.track);
+        }
         if track.needs_keyframe && track.admit_keyframe_request(links.now) {
             self.keyframe_requests.push(stream);
         }
@@ -400,7 +405,8 @@ impl Delivery {
         for delivery in self.tracks.values_mut().filter(|delivery| &*delivery.name == track) {
             delivery.needs_keyframe = true;
         }
-        self.unrequested_keyframes.extend(self.manifest.find_track(track));
+        let id = self.manifest.find_track(track);
+        self.awaited_keyframes.extend(id.map(|id| (id, RequestBackoff::default())));
     }
 
     /// Requests a keyframe now, unless the track has done so within `KEYFRAME_REQUEST_INTERVAL`.
@@ -413,30 +419,28 @@ impl Delivery {
 
     /// Records that frames of `stream` were lost, which may be the last before an idle period.
     pub fn record_skipped_frames(&mut self, stream: StreamId) {
-        self.unrequested_keyframes.insert(stream.track);
+        self.awaited_keyframes.entry(stream.track).or_default();
     }
 
-    /// Sends the keyframe requests for which no next frame has come.
-    pub fn send_idle_keyframe_requests(&mut self, links: &mut Links) {
-        let find_position = |id: &TrackId| self.tracks.get(id)?.last_delivered;
-        let now = links.now;
-        let is_idle = |id: &TrackId| {
-            find_position(id).is_none_or(|last| now - last.captured_at >= TRACK_IDLE_TIME)
-        };
-        for id in self.unrequested_keyframes.extract_if(.., is_idle) {
-            let Some(track) = self.manifest.tracks.get(&id).filter(|track| {
+    /// Lists the streams whose keyframe request is due, because no next frame has come.
+    pub fn take_idle_keyframe_requests(&mut self, links: &Links) -> Vec<StreamId> {
+        let (now, mut streams) = (links.now, Vec::new());
+        self.awaited_keyframes.retain(|&id, backoff| {
+            let is_received = self.manifest.tracks.get(&id).is_some_and(|track| {
                 track.kind == TrackKind::Video
                     && track.subscriptions.contains_key(&links.local_host)
-            }) else {
-                continue;
-            };
-            let rendition =
-                self.tracks.get(&id).map_or(0, |track| track.selector.assigned_rendition);
-            let stream = StreamId { track: id, rendition };
-            if links.is_reachable(track.publisher) {
-                links.send_signal(track.publisher, stream, &Signal::IdleKeyframeRequest);
+            });
+            let track = self.tracks.get(&id);
+            let last = track.and_then(|track| track.last_delivered);
+            let is_idle = last.is_none_or(|last| now - last.captured_at >= TRACK_IDLE_TIME);
+            if is_received && is_idle && backoff.is_due(now) {
+                backoff.record_request(now);
+                let rendition = track.map_or(0, |track| track.selector.assigned_rendition);
+                streams.push(StreamId { track: id, rendition });
             }
-        }
+            is_received || !is_idle
+        });
+        streams
     }
 
     pub fn is_subscribed(&self, host: HostId, track: TrackId) -> bool {

@@ -8,7 +8,7 @@ use trackmesh_host_core::DeliveredFrame;
 use trackmesh_media::codec::h264::AccessUnit;
 use trackmesh_media::output::{IDLE_INTERVAL, MpegTsOutput, OutputChunk, WithholdReason};
 use trackmesh_protocol::api::Problem;
-use trackmesh_protocol::edit::EditSet;
+use trackmesh_protocol::edit::{AppliedEdit, EditSet};
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::{Bus, Track, TrackKind};
 use trackmesh_protocol::name::find_spelling;
@@ -19,6 +19,36 @@ use crate::handle::HostHandle;
 use crate::media_status::{ConnectionRecord, ConnectionRole, StreamStatus};
 
 const STILL_PICTURE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// For this long after a picture, the edits in force may still include one that ended before it.
+const EDIT_REPORT_DELAY: Duration = Duration::from_millis(300);
+/// After this long without a successor, a picture is still.
+const STILL_PICTURE_TIME: Duration = Duration::from_millis(500);
+
+/// The latest frame of a stream in the output.
+#[derive(Clone)]
+struct WrittenFrame {
+    timestamp: SessionTimestamp,
+    written_at: MonotonicTime,
+    /// Those that the publisher has applied.
+    edits: EditSet,
+    /// Whether a later edit has replaced it.
+    is_hidden: bool,
+    /// Whether it is a picture that ends such black, and no successor has been requested.
+    needs_successor: bool,
+}
+
+impl WrittenFrame {
+    /// A reader such as FFmpeg decodes a picture only once the next begins, and would stay black.
+    fn take_successor_request(&mut self, now: MonotonicTime) -> bool {
+        now - self.written_at >= STILL_PICTURE_TIME && std::mem::take(&mut self.needs_successor)
+    }
+
+    fn lacks_edit(&self, now: MonotonicTime, edit: &AppliedEdit) -> bool {
+        let may_have_ended =
+            edit.target_timestamp_us <= self.timestamp && now - self.written_at < EDIT_REPORT_DELAY;
+        !self.edits.contains(edit.id) && !may_have_ended
+    }
+}
 
 pub struct SourceOutput {
     host: HostHandle,
@@ -26,8 +56,8 @@ pub struct SourceOutput {
     reader: FrameReader,
     /// `HOST/TRACK`, by stream index.
     track_names: Vec<String>,
-    /// By stream index, the edits that the publisher applied to the latest picture in the output.
-    picture_edits: Vec<EditSet>,
+    /// By stream index.
+    written_frames: Vec<Option<WrittenFrame>>,
     next_still_poll_at: MonotonicTime,
     pub(crate) output: MpegTsOutput,
     record: ConnectionRecord,
@@ -103,14 +133,14 @@ impl SourceOutput {
         let describe =
             |track: &&Track| StreamStatus::new(track.kind, None, Some(track.name.clone()));
         record.set_streams(tracks.iter().map(describe).collect());
-        let picture_edits = vec![EditSet::default(); kinds.len()];
+        let written_frames = vec![None; kinds.len()];
         let next_still_poll_at = host.clock.now();
         Ok(Self {
             host: host.clone(),
             host_id,
             reader,
             track_names,
-            picture_edits,
+            written_frames,
             next_still_poll_at,
             output,
             record,
@@ -182,9 +212,15 @@ impl SourceOutput {
         for (index, name) in self.track_names.iter().enumerate() {
             let edits =
                 edits_by_track.get(name.as_str()).into_iter().flat_map(|edits| edits.iter());
-            let edits = edits.filter(|edit| !self.picture_edits[index].contains(edit.id));
+            let (now, frame) = (self.host.clock.now(), self.written_frames[index].as_ref());
+            let edits = edits.filter(|edit| frame.is_none_or(|frame| frame.lacks_edit(now, edit)));
             if let Some(target) = edits.map(|edit| edit.target_timestamp_us).min() {
                 self.output.handle_edit(index, target);
+                self.written_frames[index].iter_mut().for_each(|frame| frame.is_hidden = true);
+            } else if let Some(frame) = &mut self.written_frames[index]
+                && frame.take_successor_request(now)
+            {
+                self.reader.request_keyframe(name.as_str().into());
             }
         }
     }
@@ -210,7 +246,16 @@ impl SourceOutput {
         let index = self.track_names.iter().position(|name| **name == *metadata.track)?;
         let result = self.output.handle_frame(now, index, metadata, select_payload(frame));
         if result.is_ok() {
-            self.picture_edits[index] = metadata.edits.clone();
+            let ends_black = self.written_frames[index].as_ref().is_some_and(|it| it.is_hidden);
+            self.written_frames[index] = Some(WrittenFrame {
+                timestamp: metadata.timestamp_us,
+                written_at: self.host.clock.now(),
+                edits: metadata.edits.clone(),
+                is_hidden: false,
+                needs_successor: ends_black
+                    && frame.kind == TrackKind::Video
+                    && !self.reader.is_recorder,
+            });
         }
         if frame.kind == TrackKind::Video
             && matches!(
@@ -273,4 +318,39 @@ fn select_tracks<'a>(
         })
     };
     names.iter().map(take_track).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use trackmesh_protocol::edit::EditOperation;
+    use trackmesh_protocol::ids::EditId;
+
+    use super::*;
+
+    fn build_frame() -> WrittenFrame {
+        let (timestamp, written_at) = (SessionTimestamp(5_000_000), MonotonicTime(0));
+        let edits = EditSet::default();
+        WrittenFrame { timestamp, written_at, edits, is_hidden: false, needs_successor: true }
+    }
+
+    #[test]
+    fn a_still_picture_after_black_asks_for_one_successor() {
+        let mut frame = build_frame();
+        let requests =
+            [400_000, 500_000, 9_000_000].map(|it| frame.take_successor_request(MonotonicTime(it)));
+        assert_eq!(requests, [false, true, false]);
+    }
+
+    #[test]
+    fn an_edit_before_a_picture_hides_it_only_once_its_report_is_current() {
+        let frame = build_frame();
+        for (target_us, age_us, expected) in
+            [(5_000_001, 0, true), (4_000_000, 60_000, false), (4_000_000, 300_000, true)]
+        {
+            let (target_timestamp_us, operation) =
+                (SessionTimestamp(target_us), EditOperation::Blank);
+            let edit = AppliedEdit { id: EditId(1), target_timestamp_us, operation };
+            assert_eq!(frame.lacks_edit(MonotonicTime(age_us), &edit), expected);
+        }
+    }
 }

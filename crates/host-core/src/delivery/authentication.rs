@@ -47,7 +47,7 @@ impl Delivery {
         Some(&incarnation) <= ended
     }
 
-    fn find_publisher(&self, track: TrackId) -> Option<HostId> {
+    pub fn find_publisher(&self, track: TrackId) -> Option<HostId> {
         let publisher = self.manifest.tracks.get(&track).map(|track| track.publisher);
         publisher.or_else(|| Some(self.tracks.get(&track)?.publisher))
     }

@@ -224,7 +224,9 @@ impl Member {
             {
                 links.events.queue.extend(publisher.handle_keyframe_request(now, stream));
             }
-            Some(PeerMessage::Signal(stream, Signal::IdleKeyframeRequest)) => {
+            Some(PeerMessage::Signal(stream, Signal::IdleKeyframeRequest))
+                if publisher.has_track(stream.track) =>
+            {
                 publisher.record_pending_keyframe(stream);
             }
             Some(PeerMessage::Observation(Observation::Address(address))) => {

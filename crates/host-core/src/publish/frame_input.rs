@@ -32,13 +32,47 @@ impl PublishedTrack {
             .metadata
             .timestamp_us
             .unwrap_or_else(|| self.choose_default_timestamp(input, submitted.session_time));
+        let (now, last_input_at) = (context.links.now, self.streams[input].last_input_at);
+        if input == 0 {
+            self.excuse_common_pause(now);
+        }
+        let is_replaceable = input > 0 && self.has_usable_source(now);
+        if is_replaceable && self.is_derived(now, input) {
+            let validation = self.check_frame(now, submitted, PayloadKind::Idr, timestamp);
+            self.check_takeover(context, input, submitted, validation.map(drop))?;
+        }
+        self.publish_input(context, input, submitted, timestamp).inspect_err(|_| {
+            if is_replaceable && last_input_at.is_some() {
+                self.streams[input].last_input_at = last_input_at;
+            }
+        })
+    }
+
+    /// Returns the frame's capture time.
+    fn check_frame(
+        &self,
+        now: MonotonicTime,
+        submitted: &SubmittedFrame,
+        kind: PayloadKind,
+        timestamp: SessionTimestamp,
+    ) -> Result<MonotonicTime, PublishError> {
+        validate_frame(submitted, kind, timestamp, &self.edits)?;
+        self.list_passed_operations(submitted, timestamp, kind.is_h264())?;
+        estimate_capture_time(now, submitted, timestamp)
+    }
+
+    fn publish_input(
+        &mut self,
+        context: &mut SendContext,
+        input: usize,
+        submitted: &SubmittedFrame,
+        timestamp: SessionTimestamp,
+    ) -> Result<PublishReceipt, PublishError> {
         let now = context.links.now;
         let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
         self.record_input_delay(&context.relay.delivery.off_air, submitted);
-        let captured_at = validate_frame(submitted, kind, timestamp, &self.edits)
-            .and_then(|()| self.list_passed_operations(submitted, timestamp, kind.is_h264()))
-            .and_then(|_| estimate_capture_time(now, submitted, timestamp))
-            .inspect_err(|error| {
+        let captured_at =
+            self.check_frame(now, submitted, kind, timestamp).inspect_err(|error| {
                 if let PublishError::PrecedesNextFrameEdit { target } = error {
                     self.edits.record_withheld_frame(*target);
                     self.streams[input].gate.record_hidden_frame();

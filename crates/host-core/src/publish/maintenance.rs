@@ -9,7 +9,9 @@ use trackmesh_protocol::stage::StageJob;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use super::Publisher;
+use super::backoff::RequestBackoff;
 use super::frame_output::SendContext;
+use super::stream::SEGMENT_IDLE_TIME;
 use super::track::PublishedTrack;
 use crate::event::HostEvent;
 use crate::links::Links;
@@ -49,7 +51,44 @@ impl PublishedTrack {
         }
     }
 
-    pub fn request_idle_keyframes(&mut self, context: &mut SendContext) {
+    pub fn is_idle_video(&self, now: MonotonicTime) -> bool {
+        let last_input_at = self.streams.iter().filter_map(|stream| stream.last_input_at).max();
+        self.descriptor.kind == TrackKind::Video
+            && last_input_at.is_some_and(|time| now - time >= SEGMENT_IDLE_TIME)
+    }
+
+    /// Returns whether no edit has started or ended between `timestamp` and `session_time`.
+    fn has_current_edits(
+        &self,
+        timestamp: SessionTimestamp,
+        session_time: SessionTimestamp,
+    ) -> bool {
+        let is_later = |target| timestamp < target && target <= session_time;
+        let mut uncleared = self.edits.list_uncleared_edits(self.id, session_time);
+        !self.edits.has_clear_between(timestamp, session_time)
+            && !uncleared.any(|edit| edit.target.is_some_and(is_later))
+    }
+
+    /// Returns whether the stream `index` has not sent its newest input with the current edits.
+    /// A `blank` needs no picture.
+    fn lacks_current_picture(&self, index: usize, session_time: SessionTimestamp) -> bool {
+        let stream = &self.streams[index];
+        let is_current = stream.has_sent_newest_input()
+            && stream
+                .newest_sent_timestamp
+                .is_none_or(|it| self.has_current_edits(it, session_time));
+        let mut edits = self.edits.list_uncleared_edits(self.id, session_time);
+        !is_current
+            && !edits.any(|it| it.operation.removes_payload() && it.target <= Some(session_time))
+    }
+
+    /// Asks each idle encoder for the picture that readers lack, until they have it. The stage does
+    /// not encode an earlier picture again, because that may have been captured under an edit.
+    pub fn request_idle_keyframes(
+        &mut self,
+        context: &mut SendContext,
+        session_time: SessionTimestamp,
+    ) {
         let now = context.links.now;
         for index in 0..self.streams.len() {
             let stream = &self.streams[index];
@@ -57,11 +96,27 @@ impl PublishedTrack {
                 && stream.last_sequence == stream.chain.get_last_sequence();
             let input = if has_encoder { index } else { 0 };
             let idle_time = self.streams[input].last_input_at.map(|time| now - time);
-            if stream.is_keyframe_pending
-                && idle_time >= Some(KEYFRAME_IDLE_TIME)
+            if self.descriptor.kind != TrackKind::Video
+                || idle_time < Some(KEYFRAME_IDLE_TIME)
+                || !stream.queue.is_empty()
+                || !self.has_readers(context, index)
+            {
+                continue;
+            }
+            let is_pending = stream.is_keyframe_pending;
+            if !is_pending && !self.lacks_current_picture(index, session_time) {
+                self.streams[index].idle_requests = RequestBackoff::default();
+                continue;
+            }
+            if is_pending {
+                // The encoder may not hear the request.
+                let has_viewer = self.has_viewer(index);
+                self.streams[index].request_stage_keyframe(has_viewer);
+            }
+            if self.streams[index].idle_requests.is_due(now)
                 && let Some(event) = self.request_encoder_keyframe(now, input)
             {
-                self.streams[index].is_keyframe_pending = false;
+                self.streams[index].idle_requests.record_request(now);
                 context.links.events.push_event(event);
             }
         }
@@ -115,7 +170,7 @@ impl Publisher {
         session_time: SessionTimestamp,
         has_live_source: impl Fn(&str) -> bool,
     ) {
-        for (&track, PublishedTrack { descriptor, streams, edits, .. }) in &self.tracks {
+        for (&track, state @ PublishedTrack { descriptor, streams, .. }) in &self.tracks {
             let is_still = descriptor.kind == TrackKind::Video
                 && streams[0].last_input_at.is_some_and(|it| links.now - it >= STILL_PICTURE_TIME)
                 && has_live_source(descriptor.local_name());
@@ -123,18 +178,11 @@ impl Publisher {
                 continue;
             }
             let sent_streams = (streams.iter().take(descriptor.list_renditions().len() + 1))
-                .filter(|it| {
-                    it.last_sequence.max(it.chain.get_last_sequence()) <= it.last_sent_sequence
-                });
+                .filter(|it| it.has_sent_newest_input());
             let mut timestamps =
                 BTreeSet::from_iter(sent_streams.filter_map(|it| it.newest_sent_timestamp));
             // A subscriber that has missed an edit must not keep its picture.
-            timestamps.retain(|&timestamp| {
-                let is_later = |target| timestamp < target && target <= session_time;
-                let mut uncleared = edits.list_uncleared_edits(track, session_time);
-                !edits.has_clear_between(timestamp, session_time)
-                    && !uncleared.any(|edit| edit.target.is_some_and(is_later))
-            });
+            timestamps.retain(|&timestamp| state.has_current_edits(timestamp, session_time));
             let sender = self.host;
             for timestamp in timestamps {
                 links.events.push_event(HostEvent::StillPicture { sender, track, timestamp });

@@ -1,8 +1,10 @@
 //! The tracks that this host publishes.
 
+mod backoff;
 mod bitrate_meter;
 mod capture_time;
 mod edit_ledger;
+mod encoder_takeover;
 mod error;
 mod frame_chain;
 mod frame_input;
@@ -38,6 +40,7 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::stage::StageResult;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+pub(crate) use self::backoff::RequestBackoff;
 pub use self::capture_time::CaptureTime;
 pub(crate) use self::capture_time::find_earliest_content;
 pub(crate) use self::edit_ledger::EditLedger;
@@ -46,6 +49,7 @@ pub use self::error::PublishError;
 use self::frame_output::SendContext;
 pub use self::stage_report::StageWarning;
 pub use self::stage_session::{MAX_STAGE_JOBS, StageError};
+use self::stream::PublishedStream;
 use self::track::PublishedTrack;
 use crate::delivery::Delivery;
 use crate::event::HostEvent;
@@ -161,11 +165,19 @@ impl Publisher {
         }
     }
 
-    /// Continues under a later `incarnation`, without routes and edits, as after a restart.
+    /// Continues under a later `incarnation`, without routes and edits, as after a restart. The
+    /// media stages keep their references.
     pub fn renew(&mut self, incarnation: Incarnation, now: SessionTimestamp, manifest: &Manifest) {
         let inherited_timestamp = self.inherited_timestamp.max(self.find_sent_timestamp());
-        *self = Self { inherited_timestamp, ..Self::new(self.host, incarnation, now) };
+        let renewed = Self { inherited_timestamp, ..Self::new(self.host, incarnation, now) };
+        let previous = std::mem::replace(self, renewed);
         self.apply_manifest(manifest);
+        for (id, mut old) in previous.tracks {
+            if let Some(track) = self.tracks.get_mut(&id) {
+                old.update_descriptor(&track.descriptor);
+                track.streams = old.streams.map(PublishedStream::retain_input);
+            }
+        }
     }
 
     /// Returns the greatest timestamp that this incarnation has sent.
@@ -273,7 +285,7 @@ impl Publisher {
             track.review_switches(context.links.now);
             track.flush_queues(&mut context);
             track.flush_stages(&mut context);
-            track.request_idle_keyframes(&mut context);
+            track.request_idle_keyframes(&mut context, session_time);
         }
         let oldest_timestamp = compute_oldest_timestamp(session_time);
         let min_timestamp = compute_min_timestamp(oldest_timestamp);
@@ -284,7 +296,9 @@ impl Publisher {
             let edit_version = edit_logs.get_version(*id, self.incarnation);
             // Subscribers report the log of an earlier incarnation until they hear of this one.
             let is_unannounced = self.incarnation.0 > 1 && track.edits.newest_timestamp.is_none();
-            for stream in track.streams.iter_mut().filter(|_| edit_version > 0 || is_unannounced) {
+            // Relays must not forget the path of keyframe requests.
+            let is_announced = edit_version > 0 || is_unannounced || track.is_idle_video(links.now);
+            for stream in track.streams.iter_mut().filter(|_| is_announced) {
                 stream.send_idle_segment(links, relay, self.incarnation, edit_version);
             }
             // No segment ends a route that is removed, so its members still pass the changes on.
@@ -300,7 +314,7 @@ impl Publisher {
         }
         // The relay's own timer runs only while it has streams.
         relay.send_edit_requests(links);
-        relay.delivery.send_idle_keyframe_requests(links);
+        relay.send_idle_keyframe_requests(links);
         relay.delivery.send_edits_to_former_children(links);
         relay.delivery.edit_logs.report_changes(links, manifest, session_time);
     }
@@ -427,7 +441,7 @@ impl Publisher {
         if let Some(track) = self.tracks.get_mut(&stream.track)
             && let Some(stream) = track.streams.get_mut(usize::from(stream.rendition))
         {
-            stream.is_keyframe_pending = true;
+            stream.record_pending_keyframe();
         }
     }
 

@@ -162,6 +162,15 @@ impl PublishedTrack {
         }
     }
 
+    /// Call it at a B-frame of the source, which allows no switch but shows that a frame follows.
+    pub fn postpone_switches(&mut self, now: MonotonicTime) {
+        for stream in &mut self.streams {
+            if let RenditionSwitch::Requested { expires_at } = &mut stream.routes.switch {
+                *expires_at = now + FRAME_TIMEOUT;
+            }
+        }
+    }
+
     /// Makes each requested switch happen at the source's frame `sequence`. Returns the indexes of
     /// the streams in which that frame must be a keyframe.
     pub fn schedule_switches(&mut self, sequence: u64) -> Vec<usize> {

@@ -41,6 +41,9 @@ impl PublishedTrack {
         let removes_payload = frame.edits.removes_payload();
         let mut job = self.start_job(context, input, submitted, is_idr, frame.timestamp);
         let stage_error = self.streams[input].stage.find_error();
+        if input == 0 && boundary.is_none() {
+            self.postpone_switches(now);
+        }
         self.review_switches(now);
         let allows_switch = boundary.is_some() && stage_error.is_none() && !frame.is_held;
         let keyframe_indexes =
@@ -137,7 +140,7 @@ impl PublishedTrack {
         stream.stage.get_size_divisor() == 1 || !stream.routes.has_served_subscriber()
     }
 
-    fn has_readers(&self, context: &SendContext, index: usize) -> bool {
+    pub fn has_readers(&self, context: &SendContext, index: usize) -> bool {
         self.streams[index].routes.has_receivers() || index == 0 && context.has_local_readers
     }
 

@@ -37,6 +37,7 @@ pub enum StageError {
 struct PendingJob {
     timestamp: SessionTimestamp,
     is_idr: bool,
+    is_recovery_point: bool,
     submitted_at: MonotonicTime,
 }
 
@@ -48,6 +49,8 @@ pub(super) struct StageSession {
     /// Whether it has started at the latest recovery point instead. Its pictures are then incomplete,
     /// and show differences from earlier ones, which an edit may hide.
     is_recovering: bool,
+    /// Whether the frame of the latest `select_start` is a recovery point.
+    is_at_recovery_point: bool,
     /// The first error since the latest IDR picture.
     failure: Option<String>,
     /// The error of the latest IDR picture, or of two groups of pictures in a row. Waiting for the
@@ -72,6 +75,7 @@ pub(super) struct StageSession {
 impl StageSession {
     /// Returns whether the frame's job can start the stage. Call it before `admit_job`.
     pub fn select_start(&mut self, is_idr: bool, is_recovery_point: bool) -> bool {
+        self.is_at_recovery_point = is_recovery_point;
         if is_idr || is_recovery_point {
             self.is_recovering = !is_idr && !self.is_decoding;
         }
@@ -95,7 +99,13 @@ impl StageSession {
         self.is_decoding &= self.jobs.len() < MAX_STAGE_JOBS;
         if self.is_decoding {
             self.flushed_through = None;
-            self.jobs.push_back(PendingJob { timestamp, is_idr, submitted_at: now });
+            let is_recovery_point = self.is_at_recovery_point;
+            self.jobs.push_back(PendingJob {
+                timestamp,
+                is_idr,
+                is_recovery_point,
+                submitted_at: now,
+            });
         }
         self.is_decoding
     }
@@ -106,7 +116,13 @@ impl StageSession {
         let is_needed = self.jobs.is_empty() && self.flushed_through < Some(timestamp);
         if is_needed {
             self.flushed_through = Some(timestamp);
-            self.jobs.push_back(PendingJob { timestamp, is_idr: false, submitted_at: now });
+            let (is_idr, is_recovery_point) = (false, false);
+            self.jobs.push_back(PendingJob {
+                timestamp,
+                is_idr,
+                is_recovery_point,
+                submitted_at: now,
+            });
         }
         is_needed
     }
@@ -177,12 +193,14 @@ impl StageSession {
         let Some(index) = self.jobs.iter().position(|job| job.timestamp == timestamp) else {
             return false;
         };
-        let is_idr = self.jobs.drain(..=index).next_back().is_some_and(|job| job.is_idr);
-        if is_idr && self.failure.take().is_none() {
+        let PendingJob { is_idr, is_recovery_point, .. } = self.jobs[index];
+        self.jobs.drain(..=index);
+        let starts_group = is_idr || is_recovery_point && error.is_none();
+        if starts_group && self.failure.take().is_none() {
             self.failed_group_count = 0;
         }
         // A stream of which only the IDR pictures can be decoded must not regain its renditions.
-        if is_idr && (self.has_failed_start || self.failed_group_count == 0) {
+        if starts_group && (self.has_failed_start || self.failed_group_count == 0) {
             (self.persistent_failure, self.has_failed_start) = (None, false);
         }
         if let Some(error) = error {

@@ -12,6 +12,7 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::InboundMessage;
 
 use super::PublishError;
+use super::backoff::RequestBackoff;
 use super::bitrate_meter::BitrateMeter;
 use super::frame_chain::FrameChain;
 use super::opus_gate::OpusGate;
@@ -33,7 +34,7 @@ use crate::relay::second_path::measure_publisher_delays;
 use crate::segment::Segment;
 
 /// After this long without a frame, the next one starts a segment, which peers may have forgotten.
-const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
+pub(super) const SEGMENT_IDLE_TIME: Duration = Duration::from_secs(1);
 /// After this long without a frame, a new route or edit does not wait for the next one.
 const ENCODER_IDLE_TIME: Duration = Duration::from_millis(100);
 /// A segment rounds its input delay up to this, so that few changes of lateness start another.
@@ -66,8 +67,10 @@ pub(super) struct PublishedStream {
     pub meter: BitrateMeter,
     /// Whether a subscriber was added since the last keyframe or request for one.
     pub needs_keyframe: bool,
-    /// Whether a subscriber waits for a keyframe for which no encoder was asked.
+    /// Whether a subscriber waits for a keyframe. Only sending one ends that.
     pub is_keyframe_pending: bool,
+    /// Spaces the requests to an idle encoder.
+    pub idle_requests: RequestBackoff,
     /// Whether a viewer waits for a keyframe, so that the stage must replace the encoder's frames.
     pub needs_stage_keyframe: bool,
     pub chain: FrameChain,
@@ -270,8 +273,28 @@ impl PublishedStream {
 
     /// `has_viewer` makes the stage provide it, if the encoder's next frame is none.
     pub fn request_keyframe(&mut self, has_viewer: bool) {
-        (self.needs_keyframe, self.is_keyframe_pending) = (true, true);
+        self.record_pending_keyframe();
+        self.needs_keyframe = true;
         self.needs_stage_keyframe |= has_viewer;
+    }
+
+    pub fn record_pending_keyframe(&mut self) {
+        (self.is_keyframe_pending, self.idle_requests) = (true, RequestBackoff::default());
+    }
+
+    pub fn has_sent_newest_input(&self) -> bool {
+        self.last_sequence.max(self.chain.get_last_sequence()) <= self.last_sent_sequence
+    }
+
+    /// Returns the stream of a later incarnation, whose stage continues with the same encoder.
+    pub fn retain_input(self) -> Self {
+        let Self { last_input_at, has_input_loss, format, mut gate, mut stage, .. } = self;
+        // The ledger that knows the edits of earlier pictures ends with its incarnation.
+        if gate.stale_capture.take().is_some() {
+            stage.invalidate_references();
+        }
+        gate.close();
+        Self { last_input_at, has_input_loss, format, gate, stage, ..Self::default() }
     }
 
     /// Returns false if the stream's encoder must be asked too.
@@ -313,7 +336,9 @@ impl PublishedStream {
             .is_none_or(|last| now - last >= KEYFRAME_REQUEST_INTERVAL);
         if is_admitted {
             self.last_keyframe_request_at = Some(now);
-            (self.needs_keyframe, self.is_keyframe_pending) = (false, false);
+            // The encoder's keyframe would not reach the readers of the stage's pictures.
+            self.stage_output.needs_keyframe |=
+                std::mem::take(&mut self.needs_keyframe) && self.stage_output.is_active;
         }
         is_admitted
     }

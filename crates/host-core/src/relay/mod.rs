@@ -8,6 +8,7 @@ mod edit_pages;
 pub(crate) mod former_children;
 mod forwarder;
 mod frame_window;
+mod keyframe_requests;
 mod offload;
 mod parity;
 mod position;
@@ -249,9 +250,9 @@ impl Relay {
                     stream.handle_copy_request(links.now, peer, is_needed);
                 }
             }
-            Signal::KeyframeRequest => self.send_keyframe_request(links, stream_id),
-            // `Member` handles it.
-            Signal::IdleKeyframeRequest => {}
+            Signal::KeyframeRequest | Signal::IdleKeyframeRequest => {
+                self.forward_keyframe_request(links, stream_id, &signal)
+            }
             Signal::EditRequest { incarnation, base_version } => {
                 self.handle_edit_request(links, peer, stream_id.track, incarnation, base_version)
             }
@@ -291,19 +292,6 @@ impl Relay {
                 }
             }
         }
-    }
-
-    /// Sends the request to the publisher, or up the tree if there is no link to it.
-    fn send_keyframe_request(&self, links: &mut Links, stream_id: StreamId) {
-        let Some(position) =
-            self.streams.get(&stream_id).and_then(|stream| stream.get_current_position())
-        else {
-            return;
-        };
-        let Some(upstream) = &position.upstream else { return };
-        let publisher = position.route.publisher();
-        let peer = if links.is_reachable(publisher) { publisher } else { upstream.parent };
-        links.send_signal(peer, stream_id, &Signal::KeyframeRequest);
     }
 
     /// The caller must then call `handle_link_change`, which admits the new leases.
@@ -361,7 +349,7 @@ impl Relay {
         }
         self.send_edit_requests(links);
         for stream_id in self.delivery.take_keyframe_requests() {
-            self.send_keyframe_request(links, stream_id);
+            self.route_keyframe_request(links, stream_id, &Signal::KeyframeRequest);
         }
     }
 

@@ -72,6 +72,8 @@ pub(super) struct Stream {
     pub recent_edit_pages: VecDeque<(MonotonicTime, Bytes)>,
     unknown_segment: Option<UnknownSegment>,
     next_segment_request_at: MonotonicTime,
+    /// When another host's keyframe request may be forwarded.
+    pub next_keyframe_request_at: MonotonicTime,
 }
 
 impl Stream {
@@ -94,6 +96,7 @@ impl Stream {
             recent_edit_pages: VecDeque::new(),
             unknown_segment: None,
             next_segment_request_at: MonotonicTime::MIN,
+            next_keyframe_request_at: MonotonicTime::MIN,
         }
     }
 
@@ -198,6 +201,14 @@ impl Stream {
         let [was_subscriber, is_subscriber] = [previous_position, position]
             .map(|position| position.is_some_and(RoutePosition::is_subscriber));
         delivery.record_segment(&segment, is_subscriber && !was_subscriber);
+        // No later frame shows the loss of the last ones. By the second idle segment, no repair is left.
+        if is_subscriber
+            && segment.is_idle
+            && predecessor.is_some_and(|(_, live)| live.segment.is_idle)
+            && self.window.cursor().is_some_and(|cursor| cursor < segment.first_frame)
+        {
+            delivery.record_skipped_frames(self.id);
+        }
         if was_subscriber && !is_subscriber {
             delivery.end_subscription(self.id, started_at);
         }

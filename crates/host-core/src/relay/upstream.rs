@@ -247,6 +247,13 @@ impl Upstream {
             })
     }
 
+    /// Iterates over the hosts that may have a path to the publisher, from the likeliest.
+    pub fn iter_suppliers(&self) -> impl Iterator<Item = HostId> {
+        let lease = self.lease.as_ref().filter(|lease| lease.activity.latest_frame.is_some());
+        let planned = [lease.map(|lease| lease.supplier), Some(self.parent), self.backup];
+        planned.into_iter().flatten().chain(self.alternatives.iter().copied())
+    }
+
     pub fn is_supplied_by_parent(&self) -> bool {
         self.lease.is_none() && !self.parent_declined
     }

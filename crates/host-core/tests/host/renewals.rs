@@ -15,7 +15,7 @@ fn create_blank(network: &Network) -> Edit {
     Edit { verdict, ..build_edit(network, 1, None, EditOperation::Blank) }
 }
 
-fn create_renewal(network: &Network) -> Renewal {
+pub fn create_renewal(network: &Network) -> Renewal {
     Renewal {
         is_renewed: true,
         ended_incarnation: Incarnation(1),

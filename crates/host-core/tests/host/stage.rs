@@ -1,5 +1,7 @@
 //! H.264 through a model of the media stage. A payload's last byte says who encoded it.
 
+mod waiting_pictures;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 

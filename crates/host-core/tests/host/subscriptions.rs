@@ -66,6 +66,20 @@ fn take_keyframe_request_count(network: &mut Network) -> usize {
     network.hosts[0].events.extract_if(.., is_request).count()
 }
 
+/// Returns the number of requests within `duration_ms`, each of which gets a keyframe.
+fn answer_keyframe_requests(network: &mut Network, duration_ms: u64) -> usize {
+    let mut total_count = 0;
+    for _ in 0..duration_ms {
+        network.advance_time(1);
+        let request_count = take_keyframe_request_count(network);
+        if request_count > 0 {
+            network.publish_frame(None, true, b"x").unwrap();
+        }
+        total_count += request_count;
+    }
+    total_count
+}
+
 #[test]
 fn a_host_whose_snapshot_skips_its_subscription_delivers_nothing() {
     let mut network = Network::new(2);
@@ -184,17 +198,15 @@ fn an_idle_encoder_gets_the_keyframe_requests_of_new_routes_and_of_readers() {
     change_manifest(&mut network, &[0, 1, 2], [1, 2].map(build_subscription));
     set_current_route(&mut network, &[(1, 0, None)]);
     network.publish_frames(1);
-    network.advance_time(2000);
-    assert_eq!(take_keyframe_request_count(&mut network), 0);
+    assert_eq!(answer_keyframe_requests(&mut network, 2000), 0);
     set_current_route(&mut network, &[(1, 0, None), (2, 0, None)]);
-    network.advance_time(2000);
-    assert_eq!(take_keyframe_request_count(&mut network), 1);
-    // Host 2 has never seen the stream, and host 1 forgets it. The last request waits for its interval.
+    assert_eq!(answer_keyframe_requests(&mut network, 2000), 1);
+    // The last request waits for its interval.
     for (host, idle_ms, wait_ms) in [(1, 0, 600), (2, 2000, 600), (1, 11_000, 600), (2, 0, 1300)] {
-        network.advance_time(idle_ms);
+        assert_eq!(answer_keyframe_requests(&mut network, idle_ms), 0);
         network.hosts[host].core.request_keyframe(network.now, "h0/camera");
-        network.advance_time(wait_ms);
-        assert_eq!(take_keyframe_request_count(&mut network), 1, "host={host} idle_ms={idle_ms}");
+        let request_count = answer_keyframe_requests(&mut network, wait_ms);
+        assert_eq!(request_count, 1, "host={host} idle_ms={idle_ms}");
     }
 }
 
