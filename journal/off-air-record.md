@@ -54,6 +54,7 @@ These were decided by reading, unless a row says otherwise.
 - One more audio frame is off air after each break or talkback.
 - A voice that only its own host airs is not recorded while a performer monitors it.
 - The limit of a host's message rose from 48 to 64 KiB.
+- The code grew by about 350 lines, although I had aimed at none: 737 were added and 359 removed, and 30 of those added are a test. The old structures kept no names, report or bounds.
 
 ## What remains
 
