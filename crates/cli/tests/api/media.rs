@@ -51,6 +51,10 @@ impl MediaPath {
 #[tokio::test]
 async fn an_edit_is_named_on_its_frames_until_cleared_and_a_late_one_is_refused() {
     let cluster = Cluster::start().await;
+    // These frames state no capture times, so a clear would wait for the input delay.
+    let delay =
+        json!({"op": "set_input_delay", "track": "host-00/camera", "max_input_delay_ms": 0});
+    assert_eq!(cluster.post_body("changes", json!({"operations": [delay]})).await.0, 200);
     let mut path = MediaPath::open(&cluster).await;
     let first_frame = path.transfer_frame(b"first").await;
     let late_edit = json!({
