@@ -214,7 +214,11 @@ impl SourceOutput {
                 edits_by_track.get(name.as_str()).into_iter().flat_map(|edits| edits.iter());
             let (now, frame) = (self.host.clock.now(), self.written_frames[index].as_ref());
             let edits = edits.filter(|edit| frame.is_none_or(|frame| frame.lacks_edit(now, edit)));
-            if let Some(target) = edits.map(|edit| edit.target_timestamp_us).min() {
+            let edits = Vec::from_iter(edits);
+            for edit in edits.iter().filter(|edit| edit.operation.removes_payload()) {
+                self.output.handle_mute(index, edit.target_timestamp_us);
+            }
+            if let Some(target) = edits.iter().map(|edit| edit.target_timestamp_us).min() {
                 self.output.handle_edit(index, target);
                 self.written_frames[index].iter_mut().for_each(|frame| frame.is_hidden = true);
             } else if let Some(frame) = &mut self.written_frames[index]

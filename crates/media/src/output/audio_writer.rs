@@ -303,6 +303,17 @@ impl AudioWriter {
         self.frames.extend(self.held_frame.take());
     }
 
+    /// Takes the target of a `mute` whose frames may never arrive.
+    pub fn handle_mute(&mut self, target_us: i64) {
+        let precedes_target = |frame: &AudioFrame| {
+            let duration_us = parse_audio_duration_ns(&frame.payload).unwrap_or(0) / 1000;
+            (1..duration_us * 3 / 2).contains(&target_us.saturating_sub(frame.timestamp_us))
+        };
+        if self.held_frame.as_ref().is_some_and(precedes_target) {
+            self.silence_held_frame();
+        }
+    }
+
     /// A decoder would play the start of a muted frame from the second half of the held one.
     fn silence_held_frame(&mut self) {
         self.held_frame = self.held_frame.take().and_then(|frame| {

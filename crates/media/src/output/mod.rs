@@ -133,6 +133,11 @@ impl MpegTsOutput {
         }
     }
 
+    /// Reports a `mute` that is in force from `target` on. Call it like `handle_edit`.
+    pub fn handle_mute(&mut self, stream_index: usize, target: SessionTimestamp) {
+        self.streams[stream_index].audio.handle_mute(target.0.cast_signed());
+    }
+
     /// Reports that the track's picture at `timestamp` was still current at `current_at`.
     pub fn handle_still_picture(
         &mut self,

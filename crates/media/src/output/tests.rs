@@ -108,6 +108,17 @@ fn an_aac_frame_without_a_successor_is_written_before_its_presentation_time() {
     assert_eq!(list_indices(&select_frames(demux_output(&mut output, end_us))), [25]);
 }
 
+#[test]
+fn the_aac_frame_before_a_mute_is_withheld_although_no_muted_frame_arrives() {
+    for (target_us, expected) in [(1_021_333, vec![]), (1_042_667, vec![25]), (900_000, vec![25])] {
+        let mut output = MpegTsOutput::new(&[TrackKind::Audio]).unwrap();
+        let (metadata, payload) = (build_frame_metadata(25), build_payload(Codec::Aac, 10));
+        output.handle_frame(metadata.timestamp_us, 0, &metadata, &payload).unwrap();
+        output.handle_mute(0, SessionTimestamp(target_us));
+        assert_eq!(list_indices(&select_frames(demux_output(&mut output, 1_450_000))), expected);
+    }
+}
+
 /// Sends a keyframe at 1 s and then nothing, and calls `report_state` before each `take_output`.
 /// Returns the output, and the milliseconds from the keyframe's PTS to that of the next picture.
 fn measure_hold_ms(
