@@ -84,8 +84,10 @@ impl PlanJob {
                 old.estimate_bps.abs_diff(uplink.estimate_bps)
                     <= old.estimate_bps / 100 * SAVED_UPLINK_CHANGE_PERCENT
             });
+            // Without a peer to probe, the estimate is only the estimator's initial value.
+            let has_peer = self.measurements[&host].links.values().any(|link| link.reachable);
             let (incarnation, change) = (member.peer.incarnation, MemberChange::Uplink(uplink));
-            (!is_similar).then_some(MemberUpdate { host, incarnation, change })
+            (has_peer && !is_similar).then_some(MemberUpdate { host, incarnation, change })
         }));
         (!updates.is_empty()).then_some(Action::UpdateMembers { session: self.session.id, updates })
     }

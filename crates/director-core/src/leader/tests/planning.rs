@@ -500,7 +500,14 @@ fn a_dry_run_assumes_the_uplinks_that_hosts_measured_without_any_route() {
     let mut replica = Replica::new(2);
     replica.change_manifest(json!([{"op": "unsubscribe", "host": "h1", "track": "h0/video"}]));
     let mut cluster = Cluster::from_replica(replica);
-    (0..2).for_each(|index| cluster.start_host(index));
+    cluster.start_host(0);
+    cluster.advance_ms(3000);
+    assert_eq!(
+        cluster.replica.get_session().members[&HostId(0)].uplink,
+        None,
+        "nothing is measured"
+    );
+    cluster.start_host(1);
     cluster.advance_ms(3000);
     cluster.get_host(0).uplink_estimate_bps = 2_000_000;
     cluster.advance_ms(3000);
