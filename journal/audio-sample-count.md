@@ -12,7 +12,8 @@ One counter sums the durations of all written frames, in nanoseconds; rounding A
 | Samples against timestamps | The output |
 |---|---|
 | Lack half a frame, in a pause or after a loss | Pads with the background noise, or with silence |
-| Lack over 60 ms, within sound | Pads with silence |
+| Lack over 60 ms, at an interval of as much between two frames | Pads with silence |
+| Lack some within continuous sound | Waits for a pause |
 | Exceed them by 60 ms, in silence | Drops silent frames |
 | Exceed them within sound | Keeps every frame, and pads less later |
 | Differ by over 1 s, or 10 minutes in a recording | Starts counting again, so a stalled reader gets no backlog |
@@ -25,4 +26,4 @@ One counter sums the durations of all written frames, in nanoseconds; rounding A
 
 ## What remains
 
-A surplus within continuous sound, as after an encoder's initial burst, stays until the next silence. The manual's conversion removes it with `aresample`.
+A difference within continuous sound, as from drift or an encoder's initial burst, stays until the next silence. The manual's conversion corrects it with `aresample`.

@@ -100,7 +100,7 @@ fn a_recording_has_as_many_samples_as_its_timestamps_span() {
             let passages = [Drift(10), Drift(-10), GatedSilence(None), Dtx, Loss, Stall, Mute];
             let passage = *passages.choose(&mut random).unwrap();
             source.send_passage(payloads, passage, random.random_range(10..1_500));
-            if let Drift(..0) = passage {
+            if let Drift(_) = passage {
                 source.send_passage(payloads, Silence, 300);
             }
         }
@@ -130,6 +130,16 @@ fn a_recording_keeps_each_frame_of_a_source_whose_timestamps_jitter() {
     for percent in [40, -40].repeat(50) {
         source.send_passage(&payloads, Passage::Drift(percent), 60 + 60 * percent / 100);
     }
+    let recorded = demux_frames(&source.stream).into_iter().map(|frame| frame.payload);
+    assert!(recorded.eq(payloads.iter().cloned().cycle().take(source.frame_count)));
+}
+
+#[test]
+fn a_slow_encoder_clock_cuts_no_hole_in_continuous_sound() {
+    require_program!("ffmpeg");
+    let payloads = encode_noise("libopus");
+    let mut source = Source::new(MpegTsOutput::create_recording(TrackKind::Audio));
+    source.send_passage(&payloads, Passage::Drift(1), 30_000);
     let recorded = demux_frames(&source.stream).into_iter().map(|frame| frame.payload);
     assert!(recorded.eq(payloads.iter().cloned().cycle().take(source.frame_count)));
 }

@@ -146,7 +146,10 @@ impl AudioWriter {
             self.repeat_noise(end_us);
         }
         let is_pause = self.follows_silence || !is_consecutive;
-        if self.review_deficit_us(end_us) > if is_pause { 0 } else { MAX_SAMPLE_ERROR_US } {
+        // A deficit from drift waits for a pause, because padding would interrupt the sound.
+        let is_interrupted = end_us - previous_end_us > MAX_SAMPLE_ERROR_US;
+        let deficit_us = self.review_deficit_us(end_us);
+        if is_pause && deficit_us > 0 || is_interrupted && deficit_us > MAX_SAMPLE_ERROR_US {
             self.write_silence(end_us);
         }
         is_consecutive && self.find_end_us() == Some(previous_end_us)
