@@ -74,6 +74,7 @@ async fn assert_waits_for(cluster: &mut Cluster, restarted: usize, dead: usize) 
     cluster.isolate_replicas(&[]);
     sleep(Duration::from_secs(5)).await;
     let status = cluster.find_replica(restarted).unwrap().get_status();
+    assert_eq!(status.role, ReplicaRole::Starting);
     assert_eq!(status.missing_replicas, [cluster.machines[dead].address.clone()]);
 }
 
