@@ -63,12 +63,11 @@ pub fn list_incidents(session: &Session, query: &IncidentQuery) -> IncidentList 
     }
 }
 
-/// Ends what a host that is down has reported, because it cannot do so. Its return may reopen it.
+/// Ends the recording of a host that has failed, because it cannot do so. Its return may reopen it.
 fn end_at_outage<'a>(session: &Session, record: &'a IncidentRecord) -> Cow<'a, IncidentRecord> {
     let mut record = Cow::Borrowed(record);
-    if record.incident.ended_at.is_none()
-        && !record.incident.kind.is_derived()
-        && let Some(down_at) = session.incidents.find_outage_start(&record.host)
+    if record.is_open_recording()
+        && let Some(down_at) = session.incidents.find_failure_time(&record.host)
     {
         record.to_mut().end_occurrence(down_at);
     }

@@ -264,6 +264,17 @@ fn a_recording_ends_when_its_host_fails() {
 }
 
 #[test]
+fn the_freeze_and_recording_of_a_host_that_has_lost_only_its_peers_go_on() {
+    let mut replica = start_recording();
+    set_status(&mut replica, 1, MemberStatus::Down);
+    save_incident(&mut replica, 1, Incident { ended_at: None, ..create_freeze() });
+    replica.timestamp.0 += 12 * SECOND_US;
+    assert!(list_all(&replica).iter().all(|incident| incident.ended_at_us.is_none()));
+    replica.connect_host(&create_join(1, 1)).unwrap();
+    assert!(list_all(&replica).iter().all(|it| it.ended_at_us == Some(replica.timestamp)));
+}
+
+#[test]
 fn health_names_a_publisher_that_has_left_its_subscribers() {
     let mut replica = start_session(3);
     for (index, expected) in [(2, vec![]), (0, vec!["Left: h0".to_owned()])] {

@@ -60,7 +60,7 @@ impl IncidentRecord {
         }
     }
 
-    fn is_open_recording(&self) -> bool {
+    pub(crate) fn is_open_recording(&self) -> bool {
         self.incident.ended_at.is_none()
             && matches!(self.incident.kind, IncidentKind::Recording | IncidentKind::RecordingFailed)
     }
@@ -92,8 +92,17 @@ impl IncidentLog {
         saved.map_or(0, |(_, sequence)| *sequence)
     }
 
-    /// Returns since when `host` has been down, if it is.
-    pub fn find_outage_start(&self, host: &str) -> Option<SessionTimestamp> {
+    /// Returns since when `host` has been down, unless it reports a lasting fault. A host that has lost
+    /// only its peers is down too, but still runs.
+    pub fn find_failure_time(&self, host: &str) -> Option<SessionTimestamp> {
+        let is_lasting_fault = |record: &IncidentRecord| {
+            record.report_id.is_some()
+                && record.incident.ended_at.is_none()
+                && !record.is_open_recording()
+        };
+        if self.iter_records().any(|record| record.host == host && is_lasting_fault(record)) {
+            return None;
+        }
         let record = self.records.iter().rfind(|record| {
             record.incident.kind == IncidentKind::HostDown && record.host == host
         })?;
@@ -271,10 +280,10 @@ impl Session {
             let continues = new.is_some_and(|(incarnation, status)| {
                 incarnation == old.peer.incarnation && status.is_joined()
             });
-            // What a process reported has ended with it, and not when its successor joins.
-            if let Some(down_at) = log.find_outage_start(&name).filter(|_| is_precise && !continues)
+            // A recording has ended with its process, and not when its successor joins.
+            if let Some(down_at) = log.find_failure_time(&name).filter(|_| is_precise && !continues)
             {
-                log.end_records(down_at, |it| it.host == name && !it.incident.kind.is_derived());
+                log.end_records(down_at, |it| it.host == name && it.is_open_recording());
             }
             log.end_records(now, |IncidentRecord { host, incident, .. }| match incident.kind {
                 _ if *host != name => false,
