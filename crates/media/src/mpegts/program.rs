@@ -84,11 +84,38 @@ impl ProgramStream {
     }
 }
 
+/// Returns whether `data` starts a subtitle: UTF-8, or that after a length, as in MP4.
+fn is_text_cue(data: &[u8]) -> bool {
+    // The transport packet may end within a character.
+    let is_text = |bytes: &[u8]| {
+        str::from_utf8(bytes).err().is_none_or(|error| error.error_len().is_none())
+            && bytes.iter().all(|byte| *byte >= b' ' || byte.is_ascii_whitespace())
+    };
+    // Only a box, such as `styl`, may follow the text.
+    let has_cue_end = |end: Option<&[u8]>| {
+        let box_type = end.unwrap_or_default().get(4..8);
+        box_type.is_none_or(|name| name.iter().all(u8::is_ascii_lowercase))
+    };
+    match data {
+        [0, 0, rest @ ..] => rest.is_empty(),
+        [high @ 0..4, low, rest @ ..] => {
+            let length = usize::from(u16::from_be_bytes([*high, *low]));
+            is_text(&rest[..length.min(rest.len())]) && has_cue_end(rest.get(length..))
+        }
+        _ => !data.is_empty() && is_text(data),
+    }
+}
+
 /// Returns the kind that the `stream_id` of the PES packet at the start of `packet` implies.
 pub(super) fn read_stream_kind(packet: &Packet) -> Option<TrackKind> {
     match packet.payload()? {
         [0, 0, 1, 0xe0..=0xef, ..] => Some(Video),
-        // FFmpeg writes audio other than that of MPEG as `private_stream_1`.
+        // FFmpeg writes subtitles, and audio other than that of MPEG, as `private_stream_1`.
+        [0, 0, 1, 0xbd, _, _, _, _, header_bytes, rest @ ..]
+            if rest.get(usize::from(*header_bytes)..).is_some_and(is_text_cue) =>
+        {
+            None
+        }
         [0, 0, 1, 0xbd | 0xc0..=0xdf, ..] => Some(Audio),
         _ => None,
     }

@@ -191,6 +191,28 @@ fn a_stream_in_an_unknown_codec_keeps_its_position_whenever_it_starts() {
 }
 
 #[test]
+fn a_private_stream_counts_as_audio_unless_it_has_text() {
+    for (payload, expected_count) in [
+        (b"\0\x05Hello".to_vec(), 1),
+        (b"\0\x02Hi\0\0\0\x0astyl\0\0".to_vec(), 1),
+        (vec![0; 2], 1),
+        ("字幕\n".repeat(40).into_bytes(), 1),
+        (vec![0; 400], 2),
+        (vec![0x80; 400], 2),
+        (b"\0\x01A\0".repeat(100), 2),
+    ] {
+        let frames = [build_frame(0, 0, payload.clone().into())];
+        let mut input = mux_frames(&[Codec::Aac; 2], &frames);
+        replace_first_stream_type(&mut input, 0x06);
+        let offset = input.windows(4).position(|bytes| bytes == [0, 0, 1, 0xc0]).unwrap();
+        input[offset + 3] = 0xbd;
+        let events = demux_input(Framing::ByteStream, &input);
+        let SourceEvent::Streams(streams) = &events[0] else { panic!("events={events:?}") };
+        assert_eq!(streams.len(), expected_count, "payload={payload:?}");
+    }
+}
+
+#[test]
 fn a_silent_stream_of_an_unknown_kind_is_refused_and_one_of_data_is_skipped() {
     let unidentified = IngestError::UnidentifiedStream { pid: 0x40, stream_type: 0x06 };
     for (stream_type, expected) in [(0x06, [Ok(0), Err(unidentified)]), (0x86, [Ok(1), Ok(1)])] {
