@@ -1,6 +1,7 @@
 //! Writes the frames of one track to its files, and tells when it cannot.
 
-use std::path::PathBuf;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -90,12 +91,32 @@ impl TrackRecording {
     }
 }
 
+/// Returns the start of the track's first file, if the take has one from before talkback or a restart.
+fn read_first_packets(directory: &Path, track: &str) -> Option<Vec<u8>> {
+    const MAX_BYTES: u64 = 128 << 10;
+    let prefix = build_file_prefix(track) + "_";
+    let entries = std::fs::read_dir(directory).ok()?.flatten();
+    let files = entries.filter(|entry| {
+        entry.file_name().to_string_lossy().starts_with(&prefix)
+            && entry.metadata().is_ok_and(|metadata| metadata.len() > 0)
+    });
+    let file = std::fs::File::open(files.map(|entry| entry.path()).min()?).ok()?;
+    let mut packets = Vec::new();
+    file.take(MAX_BYTES).read_to_end(&mut packets).ok().map(|_| packets)
+}
+
 impl TrackRecorder {
     async fn record_frames(mut self) {
         let mut source = match SourceOutput::open_recording(&self.host, &self.track).await {
             Ok(source) => source,
             Err(problem) => return self.writer.report_failure(problem.detail).await,
         };
+        if self.track.kind == TrackKind::Audio {
+            let (directory, track) = (self.directory.clone(), self.track.name.clone());
+            let reading =
+                tokio::task::spawn_blocking(move || read_first_packets(&directory, &track));
+            source.output.continue_audio_format(&reading.await.ok().flatten().unwrap_or_default());
+        }
         while let Some(step) = source.read_step().await {
             self.record_withholding(&step);
             match self.track.kind {

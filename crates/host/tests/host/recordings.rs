@@ -148,3 +148,18 @@ async fn audio_in_a_later_format_is_also_recorded_unchanged() {
     }
     assert!(!take.has_recorded("alice_voice_", AAC_FRAME));
 }
+
+#[tokio::test]
+async fn a_take_keeps_its_audio_format_when_its_recorder_starts_again() {
+    let take = Take::start().await;
+    let voice = take.open_publisher("voice").await;
+    for (prefix, payload) in [("alice_voice_", OPUS_PACKET), ("alice_voice.source_", AAC_FRAME)] {
+        let recorder = take.start_recorder();
+        repeat_until(async || {
+            publish_frame(&voice, true, &[payload]).await;
+            take.has_recorded(prefix, payload)
+        })
+        .await;
+        recorder.finish_files().await;
+    }
+}

@@ -100,6 +100,12 @@ impl AudioWriter {
         self.find_format_change(payload).filter(|(format, _)| format.is_decodable())
     }
 
+    /// Takes the format of `payload` as the track's first.
+    pub fn set_format(&mut self, payload: &[u8]) {
+        self.filler = Filler::from_audio_frame(payload);
+        self.template = self.filler.as_mut().map(Filler::take_frame);
+    }
+
     /// Takes the default format, unless a frame has shown one.
     pub fn assume_format(&mut self) {
         if self.filler.is_none() {

@@ -24,7 +24,8 @@ pub use self::filler::describe_format;
 pub use self::gate::WithholdReason;
 use self::stream::{OutputFrame, OutputStream};
 use crate::codec::Codec;
-use crate::mpegts::{MAX_STREAM_COUNT, Muxer};
+use crate::ingest::SourceEvent;
+use crate::mpegts::{Demuxer, Framing, MAX_STREAM_COUNT, Muxer};
 
 /// The PCR is the session clock, and a PTS is a frame's timestamp plus this. It exceeds the
 /// delivery deadline, so no frame is late for a player that follows the PCR.
@@ -100,6 +101,16 @@ impl MpegTsOutput {
         let mut output = Self::new(&[kind]).expect("one track is within the limit");
         output.streams[0].audio.max_correction_us = MAX_RECORDED_PAUSE_US;
         Self { is_segment_requested: true, ..output }
+    }
+
+    /// Makes a new audio recording keep the format of an earlier one, which starts with `packets`.
+    pub fn continue_audio_format(&mut self, packets: &[u8]) {
+        let events = Demuxer::new(Framing::ByteStream).handle_input(packets).unwrap_or_default();
+        if let Some(SourceEvent::Frame(frame)) =
+            events.iter().find(|event| matches!(event, SourceEvent::Frame(_)))
+        {
+            self.streams[0].audio.set_format(&frame.payload);
+        }
     }
 
     /// Returns whether `payload` is audio in another format than the stream's first.
