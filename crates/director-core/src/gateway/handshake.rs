@@ -39,7 +39,12 @@ pub fn estimate_process_start(
         let member = session.members.get(&host);
         member.is_some_and(|member| member.supersedes_process(Some(SessionTimestamp(time_us))))
     };
-    let is_ambiguous = is_superseded(start_us) && !is_superseded(start_us + 2 * MAX_START_ERROR_US);
+    // The session clock may lack the time for which the group was stopped.
+    let has_group_restarted = session.members.get(&host).is_some_and(|member| {
+        session.list_start_ids().iter().any(|(revision, _)| *revision > member.joined_revision)
+    });
+    let is_ambiguous = is_superseded(start_us)
+        && (has_group_restarted || !is_superseded(start_us + 2 * MAX_START_ERROR_US));
     (!is_ambiguous).then_some(SessionTimestamp(start_us))
 }
 

@@ -63,6 +63,20 @@ fn a_first_join_does_not_replace_a_process_that_started_clearly_later() {
 }
 
 #[test]
+fn the_age_of_a_process_is_not_compared_across_a_start_of_the_group() {
+    let mut replica = Replica::new(1);
+    replica.timestamp.0 += 100 * SECOND_US;
+    let started_at = Some(replica.timestamp);
+    replica.connect_host(&Hello { started_at, ..create_join(0, 1) }).unwrap();
+    // The group was stopped for 15 s, which its clock does not show.
+    replica.apply_action(Action::StartGroup { start_id: 1, signer: Default::default() }).unwrap();
+    let hello = Hello { process_age_us: 15 * SECOND_US, ..create_join(0, 2) };
+    let start =
+        estimate_process_start(&replica.state, &hello, replica.timestamp, Default::default());
+    assert_eq!(start, None);
+}
+
+#[test]
 fn an_unknown_invitation_is_refused_for_good_only_once_a_restore_is_confirmed() {
     let mut replica = Replica::new(1);
     replica.state.mark_restored();

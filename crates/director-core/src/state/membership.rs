@@ -57,7 +57,7 @@ pub struct Member {
     pub(super) is_relay: bool,
     /// The revision that preceded the join.
     #[serde(default)]
-    pub(super) joined_revision: u64,
+    pub(crate) joined_revision: u64,
     /// Ended incarnations whose fences are forgotten may have sent frames up to this timestamp.
     #[serde(default)]
     pub(super) forgotten_through: Option<SessionTimestamp>,

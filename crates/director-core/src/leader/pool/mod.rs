@@ -50,6 +50,8 @@ struct RelayTracker {
     is_draining: bool,
     /// When the relay was last up. A new one starts with the time by which it should be.
     up_at: MonotonicTime,
+    /// Since when the relay has reached no performer.
+    isolated_since: Option<MonotonicTime>,
     used_at: MonotonicTime,
     load_bps: u64,
     is_full: bool,
@@ -129,14 +131,16 @@ impl SessionPool {
         let is_performer = |id: &HostId| {
             session.manifest.hosts.get(id).is_some_and(|host| host.role == HostRole::Performer)
         };
-        let has_performer =
-            hosts.iter().any(|(id, host)| host.is_reporting(now) && is_performer(id));
+        let performers =
+            hosts.iter().filter(|(id, host)| host.is_reporting(now) && is_performer(id));
+        let performer_reported_at = performers.map(|(_, host)| host.measured_at).max();
         let missing_copy_bps = LazyCell::new(|| find_missing_copy_bps(session));
         for (id, assignment) in &session.pool_relays {
             let relay = self.relays.entry(*id).or_insert(RelayTracker {
                 token_hash: assignment.token_hash,
                 is_draining: false,
                 up_at: now + (TRANSITION_TIME - OUTAGE_TIMEOUT),
+                isolated_since: None,
                 used_at: now,
                 load_bps: 0,
                 is_full: false,
@@ -151,7 +155,10 @@ impl SessionPool {
             let reaches_performer = measurement.is_none_or(|report| {
                 report.links.iter().any(|(peer, link)| link.reachable && is_performer(peer))
             });
-            if reaches_performer || !has_performer {
+            relay.isolated_since =
+                (!reaches_performer).then(|| relay.isolated_since.unwrap_or(now));
+            // Without a later report of a performer, the outage may be theirs.
+            if reaches_performer || performer_reported_at < relay.isolated_since {
                 relay.up_at = now;
             }
             if let Some(measurement) = measurement {

@@ -340,3 +340,14 @@ fn at_the_limit_a_failed_machine_is_removed_once_another_can_replace_it() {
         assert_eq!(pool.list_relays(), expected);
     }
 }
+
+#[test]
+fn an_outage_of_all_performers_replaces_no_machine() {
+    let mut pool = Pool::new(4, true);
+    pool.advance_seconds(10);
+    pool.cluster.hosts.values_mut().for_each(|host| host.report_at = MonotonicTime::MIN);
+    pool.cluster.advance_ms(STEP_MS);
+    (0..3).for_each(|index| pool.cluster.crash_host(index));
+    pool.advance_seconds(10);
+    assert_eq!((pool.list_relays(), pool.count_assignments()), (vec![0, 1], 2));
+}
