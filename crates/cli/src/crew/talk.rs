@@ -178,3 +178,31 @@ fn resolve_names<'a>(
     };
     names.iter().map(resolve_name).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use trackmesh_protocol::manifest::Manifest;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "talk stop has deleted the standby subscription")]
+    fn known_issue_talk_stop_deletes_the_standby_subscription_that_talk_start_replaced() {
+        let operations: Vec<Operation> = serde_json::from_value(json!([
+            {"op": "add_host", "host": "aoi"},
+            {"op": "add_host", "host": "mc"},
+            {"op": "add_track", "track": "mc/voice", "kind": "audio", "bitrate_bps": 64_000},
+            {"op": "subscribe", "host": "aoi", "track": "mc/voice", "standby": true},
+        ]))
+        .unwrap();
+        let mut manifest = Manifest::default().apply_operations(&operations).unwrap();
+        for listeners in [BTreeSet::from(["aoi"]), BTreeSet::new()] {
+            let view = ManifestView::from(&manifest);
+            let change = set_listeners(&view, "mc/voice".into(), listeners, &mut Vec::new());
+            manifest = manifest.apply_operations(&change.unwrap().operations).unwrap();
+        }
+        let has_standby = ManifestView::from(&manifest).subscriptions.iter().any(|it| it.standby);
+        assert!(has_standby, "talk stop has deleted the standby subscription");
+    }
+}

@@ -93,3 +93,54 @@ pub fn derive_file_name(Invitation { director_urls, session, host, .. }: &Invita
     let hash = Secret([pin, session, host].join("\n")).compute_hash();
     format!("host-{}.key", hex::encode(&hash.0[..8]))
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::process::{Command, exit};
+
+    use super::*;
+
+    /// Makes the test act as one start of a host. Its value says whether a director answers.
+    const START_VARIABLE: &str = "TRACKMESH_TEST_HAS_DIRECTOR";
+    const JOINED_KEY: [u8; 32] = [7; 32];
+    const REFUSED_EXIT_CODE: i32 = 3;
+
+    fn run_start(has_director: bool) -> ! {
+        let (session, host, secret) = ("show".into(), "aoi".into(), Secret("secret".into()));
+        let invitation = Invitation { director_urls: Vec::new(), session, host, secret };
+        let key_file = KeyFile::open(None, &invitation).unwrap();
+        if key_file.key.0 == JOINED_KEY {
+            exit(0);
+        }
+        if has_director {
+            let rejection = Rejection::Unauthorized(Rejection::KEY_MISMATCH_REASON.into());
+            _ = key_file.handle_rejection(rejection.into());
+        }
+        exit(REFUSED_EXIT_CODE)
+    }
+
+    /// Each start is a child process, because it needs its own directories.
+    #[test]
+    #[should_panic(expected = "a key that never joined shadows that of the working directory")]
+    fn known_issue_a_start_from_another_directory_locks_out_the_key_of_an_earlier_release() {
+        if let Ok(has_director) = std::env::var(START_VARIABLE) {
+            run_start(has_director.parse().unwrap());
+        }
+        let [data, own, other] = [0; 3].map(|_| tempfile::tempdir().unwrap());
+        write_secret_file(&own.path().join(LOCAL_KEY_FILE), &hex::encode(JOINED_KEY)).unwrap();
+        let exit_codes =
+            [(&other, false), (&own, true), (&own, true)].map(|(directory, has_director)| {
+                let mut command = Command::new(std::env::current_exe().unwrap());
+                command.arg("known_issue_a_start_from_another_directory").current_dir(directory);
+                command
+                    .env("XDG_DATA_HOME", data.path())
+                    .env(START_VARIABLE, has_director.to_string());
+                command.output().unwrap().status.code().unwrap()
+            });
+        assert_eq!(exit_codes[0], REFUSED_EXIT_CODE);
+        assert_ne!(
+            exit_codes[2], REFUSED_EXIT_CODE,
+            "a key that never joined shadows that of the working directory"
+        );
+    }
+}

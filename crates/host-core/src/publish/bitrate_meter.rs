@@ -173,6 +173,40 @@ mod tests {
         }
     }
 
+    /// Records the frames `indices` of an encoder that declares 1.6 Mbps, at 25 frames a second
+    /// with a keyframe every 2 s. None arrives before `resumes_at_us`.
+    fn record_frames(
+        raised: &mut RaisedBitrate,
+        indices: std::ops::Range<i64>,
+        actual_bps: usize,
+        resumes_at_us: i64,
+    ) {
+        for index in indices {
+            let now = MonotonicTime((index * 40_000).max(resumes_at_us));
+            raised.record_frame(now, actual_bps / 8 / 25, 1_600_000, index % 50 == 0);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a pause of 350 ms raises the bitrate")]
+    fn known_issue_a_short_pause_across_a_keyframe_raises_the_planned_bitrate() {
+        let (mut raised, actual_bps) = (RaisedBitrate::default(), 1_648_000);
+        record_frames(&mut raised, 0..200, actual_bps, 0);
+        assert_eq!(raised.get_bitrate_bps(), None);
+        record_frames(&mut raised, 200..350, actual_bps, 8_350_000);
+        assert_eq!(raised.get_bitrate_bps(), None, "a pause of 350 ms raises the bitrate");
+    }
+
+    #[test]
+    #[should_panic(expected = "an encoder at 102% keeps the raise for 120 s")]
+    fn known_issue_a_tolerated_overshoot_keeps_a_raised_bitrate_forever() {
+        let mut raised = RaisedBitrate::default();
+        record_frames(&mut raised, 0..200, 1_780_000, 0);
+        assert!(raised.get_bitrate_bps().is_some());
+        record_frames(&mut raised, 200..3200, 1_632_000, 0);
+        assert_eq!(raised.get_bitrate_bps(), None, "an encoder at 102% keeps the raise for 120 s");
+    }
+
     #[test]
     fn keyframes_are_not_the_excess_of_an_encoder_over_its_bitrate() {
         assert!(list_excess_frames(5597).is_empty());

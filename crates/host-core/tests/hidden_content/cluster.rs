@@ -39,6 +39,7 @@ pub struct Cluster {
     pub clock_step_us: u64,
     pub state: DirectorState,
     pub hosts: Vec<Host>,
+    pub host_names: [&'static str; HOST_COUNT],
     /// `None` during an outage.
     leader: Option<Leader>,
     start_count: u32,
@@ -61,6 +62,7 @@ impl Cluster {
             clock_step_us: 0,
             state: DirectorState::default(),
             hosts: Vec::new(),
+            host_names: ["h0", "h1", "h2"],
             leader: None,
             start_count: 0,
             in_flight: Vec::new(),
@@ -68,7 +70,7 @@ impl Cluster {
         cluster.start_director();
         cluster.apply_action(Action::CreateSession { session: SESSION.into() }).unwrap();
         for index in 0..HOST_COUNT {
-            let host = format!("h{index}");
+            let host = cluster.host_names[index];
             cluster.change_manifest(json!([{"op": "add_host", "host": host}])).unwrap();
             cluster.invite_host(index);
             let host = cluster.start_host(index);
@@ -86,7 +88,7 @@ impl Cluster {
     }
 
     pub fn invite_host(&mut self, index: usize) {
-        let (session, host) = (SESSION.into(), format!("h{index}"));
+        let (session, host) = (SESSION.into(), self.host_names[index].into());
         let (hash, expires_at) = (get_invitation(index).compute_hash(), SessionTimestamp(u64::MAX));
         self.apply_action(Action::CreateInvitation { session, host, hash, expires_at }).unwrap();
     }

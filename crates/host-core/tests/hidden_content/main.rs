@@ -1,6 +1,7 @@
 //! No program or recording gets what was hidden from it at its capture, and all else returns to air.
 
 mod cluster;
+mod known_issues;
 mod show;
 
 use rand::seq::IndexedRandom;

@@ -62,6 +62,10 @@ pub struct Show {
     pub encoders: [Encoder; 3],
     /// Names the case in a failure.
     pub log: Vec<String>,
+    /// Starts the failure message for a hidden frame that airs.
+    pub leak_message: &'static str,
+    /// Whether only the subscribers' frames are checked.
+    pub ignores_own_output: bool,
 }
 
 impl Show {
@@ -81,7 +85,13 @@ impl Show {
             aired_counts: [0; _],
         });
         let log = vec![format!("voice={voice:?} camera={camera:?}")];
-        let mut show = Self { cluster: Cluster::new(), encoders, log };
+        let mut show = Self {
+            cluster: Cluster::new(),
+            encoders,
+            log,
+            leak_message: "hidden content airs",
+            ignores_own_output: false,
+        };
         let additions = [VOICE, CAMERA, SCREEN].map(|encoder| show.list_additions(encoder));
         assert!(show.change_manifest(additions.concat()));
         let layout = json!({"slots": [{"name": "empty"}]});
@@ -93,7 +103,7 @@ impl Show {
     }
 
     pub fn get_track_name(&self, encoder: usize) -> String {
-        format!("h0/{}", self.encoders[encoder].track)
+        format!("{}/{}", self.cluster.host_names[0], self.encoders[encoder].track)
     }
 
     pub fn build_subscription(&self, encoder: usize, index: usize, bus: &str) -> Value {
@@ -196,12 +206,16 @@ impl Show {
         let now = self.cluster.now;
         for index in 0..HOST_COUNT {
             for (frame, reader_version) in std::mem::take(&mut self.cluster.hosts[index].frames) {
-                if frame.payload.is_empty() {
+                if frame.payload.is_empty() || index == 0 && self.ignores_own_output {
                     continue;
                 }
                 let (capture, publisher_version): (Capture, u64) =
                     serde_json::from_slice(&frame.payload).unwrap();
-                assert!(!capture.is_edited, "h{index} got {capture:?} at {now:?}: {:#?}", self.log);
+                assert!(
+                    !capture.is_edited,
+                    "{}: h{index} got {capture:?} at {now:?}: {:#?}",
+                    self.leak_message, self.log
+                );
                 let is_recorded = index == 0 && !frame.is_talkback;
                 let audiences = [index].into_iter().chain(is_recorded.then_some(RECORDER));
                 for audience in audiences.filter(|_| frame.bus == Bus::Program) {
@@ -210,7 +224,8 @@ impl Show {
                         reader_version.max(publisher_version) >= capture.manifest_version;
                     assert!(
                         !(capture.is_off_air[audience] && is_known),
-                        "audience={audience} got {capture:?} at {now:?}: {:#?}",
+                        "{}: audience={audience} got {capture:?} at {now:?}: {:#?}",
+                        self.leak_message,
                         self.log
                     );
                     self.encoders[capture.encoder].aired_counts[audience] += 1;

@@ -292,3 +292,21 @@ fn shedding_is_spread_evenly_over_publishers() {
         "{shed_counts:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "the subscribers stay downgraded after the dip")]
+fn known_issue_a_downgrade_is_undone_only_if_both_renditions_fit() {
+    let mut session = Session::new(
+        Parameters { performer_count: 4, video_bps: 6_000_000, uplink_bps: 25_000_000, ..IDLE },
+        0,
+    );
+    (1..4).for_each(|host| draw_track(&mut session, HostId(host), CAMERAS[0], 1.0, 0));
+    session.settle_plan();
+    let downgraded_counts = [7_900_000, 3_700_000, 7_900_000].map(|uplink_bps| {
+        session.get_measurement_mut(HostId(0)).uplink_estimate_bps = uplink_bps;
+        session.settle_plan();
+        session.count_degradations(Downgraded)
+    });
+    assert_eq!(downgraded_counts[..2], [0, 3]);
+    assert_eq!(downgraded_counts[2], 0, "the subscribers stay downgraded after the dip");
+}

@@ -3,6 +3,7 @@
 
 mod bottleneck;
 mod jitter;
+mod lasting_decrease;
 mod no_bottleneck;
 mod no_limit;
 mod path_pauses;

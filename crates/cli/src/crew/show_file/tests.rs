@@ -305,3 +305,64 @@ fn an_export_escapes_the_control_characters_of_a_label() {
         assert_eq!(ShowFile::parse_text(&text).unwrap(), show);
     }
 }
+
+#[test]
+#[should_panic(expected = "the file has emptied the guest's broadcast")]
+fn known_issue_a_file_empties_a_guest_who_was_swapped_into_an_earlier_scene() {
+    let build_text = |player: &str| {
+        format!(
+            r#"
+            seats.player = "{player}"
+            groups.cast = ["mc", "aoi", "guest"]
+            hosts."@cast".tracks.voice = {{ kind = "audio", bitrate = "64 kbps" }}
+            scenes.opening."@player".subscriptions = ["mc/voice"]
+            scenes.monologue.mc.subscriptions = []
+            "#
+        )
+    };
+    let takes = ["opening", "monologue"].map(|name| Operation::TakeScene { name: name.into() });
+    let manifest = build_manifest(&build_text("aoi")).apply_operations(&takes).unwrap();
+    // What the console's "Swap seats" sends.
+    let scene = serde_json::json!({"hosts": {"guest": {"subscriptions": [{"track": "mc/voice"}]}}});
+    let swap: Vec<Operation> = serde_json::from_value(serde_json::json!([
+        {"op": "subscribe", "host": "guest", "track": "mc/voice", "bus": "program"},
+        {"op": "unsubscribe", "host": "aoi", "track": "mc/voice"},
+        {"op": "set_scene", "name": "opening", "scene": scene},
+    ]))
+    .unwrap();
+    let swapped = manifest.apply_operations(&swap).unwrap();
+    let applied = apply_text(&swapped, &build_text("guest"), false).unwrap();
+    let is_subscribed =
+        ManifestView::from(&applied).subscriptions.iter().any(|it| it.host == "guest");
+    assert!(is_subscribed, "the file has emptied the guest's broadcast");
+}
+
+#[test]
+#[should_panic(expected = "the change exceeds the limit of a request")]
+fn known_issue_the_export_of_a_large_show_is_too_large_to_apply_to_a_new_session() {
+    let hosts = Vec::from_iter((0..40).map(|index| format!("白雪さくらこ{index:02}")));
+    let mut text = format!(
+        r##"
+        groups.cast = {hosts:?}
+        [hosts."@cast"]
+        tracks.camera = {{ kind = "video", bitrate = "3 Mbps" }}
+        tracks.voice = {{ kind = "audio", bitrate = "64 kbps" }}
+        [[layouts.gallery.slots]]
+        name = "cast"
+        grid = ["@cast/camera"]
+        label = "{{host}}"
+        chroma_key = {{ color = "#00ff00", tolerance = 0.3 }}
+        "##
+    );
+    for index in 0..21 {
+        text += &format!("[scenes.round-{index}.\"@cast\"]\n");
+        text += "layout = \"gallery\"\nsubscriptions = [\"@cast/voice\"]\n";
+    }
+    let export = export_manifest(&build_manifest(&text)).format_text(true).unwrap();
+    let operations = compute_diff(&Manifest::default(), &export, false).unwrap();
+    let byte_count = serde_json::to_vec(&operations).unwrap().len();
+    assert!(
+        byte_count <= trackmesh_protocol::limits::MAX_REQUEST_BYTES,
+        "the change exceeds the limit of a request: byte_count={byte_count}"
+    );
+}

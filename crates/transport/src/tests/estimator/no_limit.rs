@@ -4,7 +4,7 @@ use super::*;
 use crate::Endpoint;
 
 /// Returns an idle network whose node 0 has had no limit on `capacity_bps` for 5 s.
-fn create_unlimited_network(node_count: usize, seed: u64, capacity_bps: u64) -> Network {
+pub(super) fn create_unlimited_network(node_count: usize, seed: u64, capacity_bps: u64) -> Network {
     let mut network = Network::new(node_count);
     network.set_seed(seed);
     network.jitter_us = 2000.0;

@@ -1,0 +1,119 @@
+//! The cases in which hidden content still airs.
+
+use super::*;
+
+/// Returns a show whose camera has been blanked for 4 s.
+fn create_blanked_show(camera: Input) -> Show {
+    let mut show = Show::new(STATED, camera);
+    submit_edit(&mut show, CAMERA, EditOperation::Blank);
+    show.run_for(4_000);
+    show
+}
+
+fn remove_camera(show: &mut Show) {
+    assert!(show.change_manifest([json!({"op": "remove_track", "track": "h0/camera"})]));
+}
+
+#[test]
+#[should_panic(expected = "a blanked picture airs under the host's new name")]
+fn known_issue_a_host_that_returns_under_another_name_airs_blanked_pictures() {
+    let mut show = create_blanked_show(BOUNDED);
+    show.cluster.host_names[0] = "guest";
+    let replacement =
+        [json!({"op": "remove_host", "host": "h0"}), json!({"op": "add_host", "host": "guest"})];
+    assert!(show.change_manifest([&replacement[..], &show.list_additions(CAMERA)].concat()));
+    show.cluster.invite_host(0);
+    show.cluster.restart_host(0);
+    show.leak_message = "a blanked picture airs under the host's new name";
+    show.run_for(4_000);
+}
+
+#[test]
+#[should_panic(expected = "a blanked picture airs on the existing track")]
+fn known_issue_an_encoder_that_moves_to_an_existing_track_airs_blanked_pictures() {
+    let mut show = create_blanked_show(BOUNDED);
+    show.encoders[CAMERA].track = "webcam";
+    let additions = show.list_additions(CAMERA);
+    show.encoders[CAMERA].track = "camera";
+    assert!(show.change_manifest(additions));
+    show.run_for(4_000);
+    remove_camera(&mut show);
+    show.encoders[CAMERA].track = "webcam";
+    show.leak_message = "a blanked picture airs on the existing track";
+    show.run_for(4_000);
+}
+
+#[test]
+#[should_panic(expected = "a blanked picture airs after a rename that took 71 s")]
+fn known_issue_a_rename_that_takes_over_70_s_airs_blanked_pictures() {
+    let mut show = create_blanked_show(Input { delay_ms: 75_000, ..UNVERIFIED });
+    remove_camera(&mut show);
+    show.run_for(71_000);
+    show.encoders[CAMERA].track = "webcam";
+    assert!(show.change_manifest(show.list_additions(CAMERA)));
+    show.leak_message = "a blanked picture airs after a rename that took 71 s";
+    show.run_for(5_000);
+}
+
+/// Returns a show just after the commit of an `end_break` that was proposed 6 s earlier.
+fn create_show_after_late_commit() -> Show {
+    let mut show = Show::new(BOUNDED, STATED);
+    assert!(show.change_manifest([json!({"op": "start_break"})]));
+    show.run_for(1_000);
+    show.cluster.stop_director();
+    let operations = serde_json::from_value(json!([{"op": "end_break"}])).unwrap();
+    let request = show.cluster.create_request();
+    let action = Action::ChangeManifest { request, operations, expected_version: None };
+    let command = Command::new(show.cluster.get_timestamp(), action);
+    show.run_for(6_000);
+    show.cluster.state.apply_command(&command).0.unwrap();
+    show.cluster.start_director();
+    show.run_for(200);
+    show
+}
+
+#[test]
+#[should_panic(expected = "the break airs at a restarted subscriber")]
+fn known_issue_both_ends_restart_after_a_late_commit_and_air_the_end_of_a_break() {
+    let mut show = create_show_after_late_commit();
+    show.cluster.restart_host(0);
+    show.cluster.restart_host(1);
+    show.ignores_own_output = true;
+    show.leak_message = "the break airs at a restarted subscriber";
+    show.run_for(4_000);
+}
+
+#[test]
+#[should_panic(expected = "the break airs in the publisher's own output")]
+fn known_issue_a_publisher_that_restarts_after_a_late_commit_airs_the_end_of_its_break() {
+    let mut show = create_show_after_late_commit();
+    show.cluster.restart_host(0);
+    show.leak_message = "the break airs in the publisher's own output";
+    show.run_for(4_000);
+}
+
+#[test]
+#[should_panic(expected = "the break airs after the clock step and the restart")]
+fn known_issue_a_publisher_that_restarts_after_a_clock_step_airs_the_end_of_a_break() {
+    let mut show = Show::new(BOUNDED, STATED);
+    assert!(show.change_manifest([json!({"op": "start_break"})]));
+    show.run_for(4_000);
+    assert!(show.change_manifest([json!({"op": "end_break"})]));
+    show.run_for(100);
+    show.cluster.clock_step_us = 10_000_000;
+    show.cluster.restart_host(0);
+    show.leak_message = "the break airs after the clock step and the restart";
+    show.run_for(4_000);
+}
+
+#[test]
+#[should_panic(expected = "the break airs at the hosts that missed it")]
+fn known_issue_a_break_airs_if_publisher_and_reader_both_missed_it() {
+    let mut show = Show::new(STATED, STATED);
+    // The change is saved, and the director stops before it has told any host.
+    assert!(show.change_manifest([json!({"op": "start_break"})]));
+    show.cluster.stop_director();
+    show.run_for(5_000);
+    let aired_counts = show.count_aired_frames(VOICE);
+    assert_eq!(aired_counts, [0; _], "the break airs at the hosts that missed it");
+}
