@@ -81,6 +81,22 @@ struct Registration {
     may_pause: bool,
     /// The time until which a source that sends no frame is taken to be alive.
     alive_until: MonotonicTime,
+    refusal: Option<Refusal>,
+}
+
+/// Consecutive frames of a source that were not published.
+#[derive(Clone)]
+pub(crate) struct Refusal {
+    pub since: MonotonicTime,
+    /// That of the latest frame. `None` if ingest withheld it until a keyframe.
+    pub error: Option<PublishError>,
+}
+
+impl Registration {
+    fn record_refusal(&mut self, now: MonotonicTime, error: Option<PublishError>) {
+        let since = self.refusal.as_ref().map_or(now, |refusal| refusal.since);
+        self.refusal = Some(Refusal { since, error });
+    }
 }
 
 /// Keeps the still pictures of live sources on air, until the host stops.
@@ -128,6 +144,7 @@ impl PublisherRegistry {
             has_frames: false,
             may_pause: false,
             alive_until: now,
+            refusal: None,
         };
         self.registrations.insert(stream, registration);
         receiver
@@ -158,7 +175,26 @@ impl PublisherRegistry {
     fn record_withheld_frame(&mut self, now: MonotonicTime, stream: &StreamName) {
         if let Some(registration) = self.registrations.get_mut(stream) {
             (registration.last_frame_at, registration.alive_until) = (now, now);
+            registration.record_refusal(now, None);
         }
+    }
+
+    fn record_result(
+        &mut self,
+        now: MonotonicTime,
+        stream: &StreamName,
+        error: Option<&PublishError>,
+    ) {
+        match (self.registrations.get_mut(stream), error) {
+            (Some(registration), Some(_)) => registration.record_refusal(now, error.cloned()),
+            (Some(registration), None) => registration.refusal = None,
+            (None, _) => {}
+        }
+    }
+
+    /// Returns `None` unless `target` has a source, whose latest frame was not published.
+    pub(crate) fn find_refusal(&self, now: MonotonicTime, target: TrackTarget) -> Option<Refusal> {
+        self.find_active_registration(now, target)?.refusal.clone()
     }
 
     fn record_activity(&mut self, now: MonotonicTime, stream: &StreamName) {
@@ -453,14 +489,16 @@ impl Publisher {
             let mut spelling = spelling.lock();
             let StreamName { track, rendition } = spelling.resolve_names(state, now);
             state.core.set_local_readers(state.published_frames.has_receivers());
-            Some(state.core.publish_annotated_frame(
+            let result = state.core.publish_annotated_frame(
                 now,
                 track,
                 rendition.as_deref(),
                 metadata,
                 &payload,
                 &annotations,
-            ))
+            );
+            state.publishers.record_result(now, &stream, result.as_ref().err());
+            Some(result)
         });
         result.await
     }

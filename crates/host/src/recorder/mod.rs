@@ -131,15 +131,18 @@ impl Recorder {
 
     async fn describe_take(&self, directory: &Path) -> Result<RecordingStatus, HostError> {
         let names = Vec::from_iter(self.recordings.values().map(|it| it.track_name.clone()));
-        let source_flags = self.host.call(move |state, now| {
+        let sources = self.host.call(move |state, now| {
             Vec::from_iter(names.iter().map(|name| {
                 let track = name.split_once('/').unwrap_or_default().1.to_owned();
-                !state.publishers.is_vacant(now, TrackTarget { track, rendition: None })
+                let target = TrackTarget { track, rendition: None };
+                let refusal = state.publishers.find_refusal(now, target.clone());
+                (!state.publishers.is_vacant(now, target), refusal)
             }))
         });
-        let recordings = self.recordings.values().zip(source_flags.await?);
+        let recordings = self.recordings.values().zip(sources.await?);
         let now = self.host.clock.now();
-        let states = recordings.filter_map(|(it, has_source)| it.find_state(now, has_source));
+        let states = recordings
+            .filter_map(|(it, (has_source, refusal))| it.find_state(now, has_source, refusal));
         let (state, error) = summarize_states(states);
         Ok(RecordingStatus { state, directory: Some(directory.display().to_string()), error })
     }

@@ -19,14 +19,20 @@ use super::segment_writer::{
 use crate::driver::Call;
 use crate::handle::HostHandle;
 use crate::output::{OutputStep, SourceOutput, select_payload};
+use crate::publisher::Refusal;
 
 /// A shorter wait for a keyframe within a file is no change of state.
 const WAITING_TIMEOUT: Duration = Duration::from_secs(3);
 /// Exceeds the time after which the media stage provides a keyframe.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Since when the track's frames are left out of its files without an edit, and why.
-type Withholding = Option<(MonotonicTime, WithholdReason)>;
+#[derive(Clone, Copy)]
+struct Progress {
+    /// When the files last got a frame of the source, or else the start of the recording.
+    recorded_at: MonotonicTime,
+    /// Since when the track's frames are left out of its files without an edit, and why.
+    withholding: Option<(MonotonicTime, WithholdReason)>,
+}
 
 /// Records until it is dropped.
 pub(super) struct TrackRecording {
@@ -34,7 +40,7 @@ pub(super) struct TrackRecording {
     /// `HOST/TRACK`.
     pub track_name: String,
     writer_state: SharedState,
-    withholding: Arc<Mutex<Withholding>>,
+    progress: Arc<Mutex<Progress>>,
 }
 
 struct TrackRecorder {
@@ -43,7 +49,7 @@ struct TrackRecorder {
     directory: PathBuf,
     writer_threads: WriterThreads,
     writer: SegmentWriter,
-    withholding: Arc<Mutex<Withholding>>,
+    progress: Arc<Mutex<Progress>>,
     keyframe_need: Option<KeyframeNeed>,
     /// The track's main files convert audio to its first format, so that they can be joined. These
     /// keep the source's frames meanwhile.
@@ -64,22 +70,39 @@ impl TrackRecording {
             directory,
             writer_threads: threads.clone(),
             writer: SegmentWriter::start(options, threads),
-            withholding: Arc::default(),
+            progress: Arc::new(Mutex::new(Progress {
+                recorded_at: host.clock.now(),
+                withholding: None,
+            })),
             keyframe_need: None,
             source_files: None,
         };
         Self {
             track_name: track.name.clone(),
             writer_state: recorder.writer.state.clone(),
-            withholding: recorder.withholding.clone(),
+            progress: recorder.progress.clone(),
             task: AbortOnDropHandle::new(tokio::spawn(recorder.record_frames())),
         }
     }
 
     /// Returns `None` for a track that has had no frame, and has no source.
-    pub fn find_state(&self, now: MonotonicTime, has_source: bool) -> Option<WriterState> {
-        let withholding = self.withholding.lock().filter(|_| has_source);
-        match (self.writer_state.lock().clone(), withholding) {
+    pub fn find_state(
+        &self,
+        now: MonotonicTime,
+        has_source: bool,
+        refusal: Option<Refusal>,
+    ) -> Option<WriterState> {
+        let Progress { recorded_at, withholding } = *self.progress.lock();
+        let withholding =
+            withholding.filter(|_| has_source).map(|(since, it)| (since, it.to_string()));
+        // A frame that is refused only for subscribers is still recorded.
+        let refusal = refusal.map(|Refusal { since, error }| {
+            let reason =
+                error.map_or(WithholdReason::MissingReference.to_string(), |it| it.to_string());
+            (since.max(recorded_at), reason)
+        });
+        let interruption = withholding.into_iter().chain(refusal).min_by_key(|(since, _)| *since);
+        match (self.writer_state.lock().clone(), interruption) {
             (state @ WriterState::Failed(_), _) => Some(state),
             (_, Some((since, reason))) if now - since >= FAILURE_TIMEOUT => Some(
                 WriterState::Failed(format!("track={} is not recorded: {reason}", self.track_name)),
@@ -132,10 +155,13 @@ impl TrackRecorder {
 
     fn record_withholding(&self, step: &OutputStep) {
         let Some((_, reason)) = &step.frame else { return };
-        let mut withholding = self.withholding.lock();
-        let since = withholding.map_or_else(|| self.host.clock.now(), |(since, _)| since);
+        let (now, mut progress) = (self.host.clock.now(), self.progress.lock());
+        if reason.is_none() {
+            progress.recorded_at = now;
+        }
+        let since = progress.withholding.map_or(now, |(since, _)| since);
         let reason = reason.filter(|reason| !matches!(reason, WithholdReason::Edited(_)));
-        *withholding = reason.map(|reason| (since, reason));
+        progress.withholding = reason.map(|reason| (since, reason));
     }
 
     fn write_source_files(
@@ -173,7 +199,7 @@ impl TrackRecorder {
         let now = self.host.clock.now();
         let is_writing = *self.writer.state.lock() == WriterState::Writing;
         let urgency = match output.is_segment_requested {
-            _ if self.withholding.lock().is_some() => Some(KeyframeUrgency::Interruption),
+            _ if self.progress.lock().withholding.is_some() => Some(KeyframeUrgency::Interruption),
             true if is_writing => Some(KeyframeUrgency::Rotation),
             true => Some(KeyframeUrgency::Interruption),
             false => None,

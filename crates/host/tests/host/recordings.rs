@@ -10,6 +10,7 @@ use trackmesh_protocol::control::HostSnapshot;
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::operation::Operation;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::fixture::*;
 
@@ -161,5 +162,25 @@ async fn a_take_keeps_its_audio_format_when_its_recorder_starts_again() {
         })
         .await;
         recorder.finish_files().await;
+    }
+}
+
+#[tokio::test]
+async fn a_track_whose_frames_are_refused_is_not_reported_as_recording() {
+    let take = Take::start().await;
+    let (voice, _recorder) = (take.open_publisher("voice").await, take.start_recorder());
+    let (accepted, refused) = (None, Some(SessionTimestamp(1)));
+    for (timestamp_us, expected) in [
+        (accepted, RecordingState::Recording),
+        (refused, RecordingState::Waiting),
+        (accepted, RecordingState::Recording),
+    ] {
+        repeat_until(async || {
+            let metadata = PublishMetadata { keyframe: true, timestamp_us };
+            voice.publish_frame(metadata, OPUS_PACKET.into()).await.ok();
+            take.has_state(expected).await
+                || timestamp_us == refused && take.has_state(RecordingState::Failed).await
+        })
+        .await;
     }
 }
