@@ -9,3 +9,5 @@
 **Fix:** A guest's page does not count itself.
 
 **Test:** "neither a shed subscription nor a guest's own layout is a broadcast".
+
+**Undone,** because it gave [a false STANDBY](remote-page-shows-standby-on-air.md). This bug is open.

@@ -16,7 +16,7 @@ export const findSlot = (layout, name) => layout?.slots.find((slot) => slot.name
 
 /**
  * Returns `slot` with another source. Where its label names the previous source's host, as one from
- * "{host}さん" does, it then names the new one.
+ * "{host}さん" does, it then names the new one. A label with both names exchanges them.
  *
  * @param {Slot} slot
  * @param {string} source
@@ -24,13 +24,18 @@ export const findSlot = (layout, name) => layout?.slots.find((slot) => slot.name
  */
 export function replaceSlotSource(slot, source) {
   if (!slot.source || !slot.label) return { ...slot, source };
-  const name = getPublisher(slot.source).replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+  const [previous, next] = [slot.source, source].map(getPublisher);
+  const names = [previous, next]
+    .sort((first, second) => second.length - first.length)
+    .map((name) => name.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&"));
   // "Ann" is no part of "Anna", whereas Japanese has no spaces between words.
   const pattern = new RegExp(
-    `(?<![A-Za-z0-9](?=[A-Za-z0-9]))${name}(?!(?<=[A-Za-z0-9])[A-Za-z0-9])`,
+    `(?<![A-Za-z0-9](?=[A-Za-z0-9]))(?:${names.join("|")})(?!(?<=[A-Za-z0-9])[A-Za-z0-9])`,
     "g",
   );
-  return { ...slot, source, label: slot.label.replace(pattern, () => getPublisher(source)) };
+  if (!slot.label.match(pattern)?.includes(previous)) return { ...slot, source };
+  const label = slot.label.replace(pattern, (name) => (name === previous ? next : previous));
+  return { ...slot, source, label };
 }
 
 /** @param {Layout[]} layouts */

@@ -15,6 +15,10 @@ export class TrackRecordClient {
   /** @type {{owner?: string, is_hidden?: boolean}} The clicks that the host has not answered. */
   #pending = {};
   #isSending = false;
+  /** The value of `Date.now()`, which also counts sleep, at the last Mute or Hide. */
+  #hiddenAtMs = 0;
+  /** The lower version that the last poll had. If the next has it too, the host has lost a save. */
+  #polledVersion = 0;
   #pageId;
   #sendChange;
   #onChange;
@@ -42,7 +46,10 @@ export class TrackRecordClient {
 
   /** @param {TrackRecord | undefined} record From a poll, which may be older than a reply. */
   applyRecord(record) {
-    if (this.#isSending || !record?.version || record.version <= this.#record.version) return;
+    if (this.#isSending || !record?.version) return;
+    const isRepeated = record.version === this.#polledVersion;
+    this.#polledVersion = record.version < this.#record.version ? record.version : 0;
+    if (record.version === this.#record.version || (this.#polledVersion && !isRepeated)) return;
     this.#record = record;
     this.#onChange();
   }
@@ -50,6 +57,7 @@ export class TrackRecordClient {
   /** @param {boolean} isHidden */
   setHidden(isHidden) {
     this.#pending.is_hidden = isHidden;
+    if (isHidden) this.#hiddenAtMs = Date.now();
     this.#sendPending();
   }
 
@@ -71,7 +79,8 @@ export class TrackRecordClient {
     this.#isSending = true;
     while (Object.keys(this.#pending).length > 0) {
       const sent = { ...this.#pending };
-      const change = { ...sent, expected_version: this.#record.version };
+      const ageMs = sent.is_hidden ? Math.max(0, Date.now() - this.#hiddenAtMs) : 0;
+      const change = { ...sent, expected_version: this.#record.version, age_ms: ageMs };
       const record = await this.#sendChange(change).catch(() => sleep(RETRY_INTERVAL_MS));
       if (!record) continue;
       this.#record = record;

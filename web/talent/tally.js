@@ -10,7 +10,7 @@
  * @param {Track} track
  */
 export function countAudience(
-  { manifest, composition, status, connections, isGuest, unservedKeys },
+  { manifest, composition, status, connections, unservedKeys },
   { track, kind },
 ) {
   const absentHosts = new Set(composition?.absent_hosts);
@@ -23,7 +23,7 @@ export function countAudience(
     const viewers = manifest.hosts
       .filter(({ layout }) => layout.slots.some(({ source }) => source === track))
       .map(({ host }) => host)
-      .filter((host) => (host === status.name && !isGuest) || receivers.includes(host));
+      .filter((host) => host === status.name || receivers.includes(host));
     const hasOwnOutput = connections.some(
       ({ role, open, streams }) =>
         role === "output" && open && streams.some((it) => it.track === track),
@@ -38,7 +38,7 @@ export function countAudience(
   }
   const headphoneCount = listeners.filter(({ bus }) => bus === "monitor").length;
   return {
-    broadcastCount: Number(!isGuest) + listeners.length - headphoneCount,
+    broadcastCount: 1 + listeners.length - headphoneCount,
     headphoneCount,
     outputCount: 0,
   };

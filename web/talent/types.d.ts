@@ -66,8 +66,6 @@ export type HostOutage = "unreachable" | "not_joined" | "unauthorized";
 /** What the page knows about the show. During an outage, it is the last known state. */
 export interface Show extends HostSnapshot {
   composition: Composition | undefined;
-  /** A guest's own layout is only what the guest sees. */
-  isGuest?: boolean;
   /** The subscriptions that have had no route for a while, as `SUBSCRIBER/HOST/TRACK`. */
   unservedKeys?: Set<string>;
   outage?: HostOutage | null;

@@ -36,10 +36,12 @@ export class PublishConnection {
   #contact = null;
   #lastTimestampUs = -Infinity;
   #refusedSinceMs = Infinity;
+  #recordVersion = 0;
 
   /**
    * @param {PublisherSettings} settings
-   * @param {{onClosed(): void, onKeyframeRequest(): void, isLive(): boolean}} listener
+   * @param {{onClosed(): void, onKeyframeRequest(): void, isLive(): boolean,
+   *   onRecordChange(isHidden: boolean): void}} listener
    */
   constructor(settings, listener) {
     this.#settings = settings;
@@ -126,6 +128,11 @@ export class PublishConnection {
     if (!reply) return null;
     this.#clock.addSample(reply.timestamp_us, sentAtMs, performance.now());
     this.#checkContact(createContact(reply));
+    const record = reply.tracks[this.#settings.trackName];
+    if (record?.version && record.version !== this.#recordVersion) {
+      this.#recordVersion = record.version;
+      this.#listener.onRecordChange(record.is_hidden);
+    }
     return reply;
   }
 

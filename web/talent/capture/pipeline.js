@@ -33,6 +33,8 @@ export class CapturePipeline {
   #errors = [];
   /** @type {PublisherMode} */
   #mode = "off";
+  /** A Mute or Hide on another device applies also while a dialog blocks the page's main thread. */
+  #isHiddenAtHost = false;
   /** Only what was captured at or after this time is published. */
   #liveSinceMs = Infinity;
   /** @type {ReadableStreamDefaultReader<RawFrame> | null} */
@@ -68,7 +70,11 @@ export class CapturePipeline {
     this.#connection = new PublishConnection(settings, {
       onClosed: () => encoder.reset(),
       onKeyframeRequest: () => encoder instanceof H264Encoder && encoder.requestKeyframe(),
-      isLive: () => this.#mode === "live",
+      isLive: () => this.#isLive(),
+      onRecordChange: (isHidden) => {
+        this.#isHiddenAtHost = isHidden;
+        this.#updateLiveStart();
+      },
     });
   }
 
@@ -78,8 +84,10 @@ export class CapturePipeline {
    */
   setMode(mode, contact = null) {
     if (this.#mode === "off" && mode !== "off") this.#connection.clearExpiry(contact);
+    // The talent's click precedes its record.
+    if (this.#mode !== "live" && mode === "live") this.#isHiddenAtHost = false;
     this.#mode = mode;
-    this.#liveSinceMs = mode === "live" ? Math.min(this.#liveSinceMs, performance.now()) : Infinity;
+    this.#updateLiveStart();
     this.handleTick();
   }
 
@@ -98,11 +106,12 @@ export class CapturePipeline {
     const hasSignal = this.#hasSignal();
     if (hasSignal && this.#mode !== "off") this.#lastActiveAtMs = nowMs;
     this.#connection.setEnabled(nowMs - this.#lastActiveAtMs < CLOSE_DELAY_MS);
-    if (!hasSignal || this.#mode !== "live") this.#encodePicture(null, nowMs);
+    if (!hasSignal || !this.#isLive()) this.#encodePicture(null, nowMs);
     else if (this.#stillPicture && nowMs - this.#lastFrameAtMs > REPEAT_DELAY_MS) {
       // The browser may be stalled, so the display may have changed since that picture.
       this.#recordError(nowMs, nowMs - this.#stillPictureAtMs);
-      this.#encodePicture(this.#stillPicture, nowMs);
+      const isShown = this.#stillPictureAtMs >= this.#liveSinceMs;
+      this.#encodePicture(isShown ? this.#stillPicture : null, nowMs);
     }
   }
 
@@ -127,6 +136,14 @@ export class CapturePipeline {
     if (this.#mode === "off") return { state: "off", detail: null };
     if (this.#encoderError) return { state: "encoder_failed", detail: this.#encoderError };
     return { state, detail: state === "refused" ? error : null };
+  }
+
+  #isLive() {
+    return this.#mode === "live" && !this.#isHiddenAtHost;
+  }
+
+  #updateLiveStart() {
+    this.#liveSinceMs = this.#isLive() ? Math.min(this.#liveSinceMs, performance.now()) : Infinity;
   }
 
   #hasSignal() {

@@ -102,3 +102,8 @@ test("a swap names the track that makes a guest's plain ingest URL ambiguous", (
     { added: "guest/music", existing: "guest/voice" },
   ]);
 });
+
+test("a label with the names of both hosts exchanges them", () => {
+  const relabel = (label) => replaceSlotSource({ label, source: "aoi/camera" }, "ren/camera").label;
+  assert.deepEqual(["aoi vs ren", "ren is next"].map(relabel), ["ren vs aoi", "ren is next"]);
+});

@@ -7,6 +7,7 @@ import { TrackPublisher } from "../../talent/capture/publisher.js";
 import { RateControl } from "../../talent/capture/rate-control.js";
 import { SessionClock } from "../../talent/capture/session-clock.js";
 import { canResume } from "../../talent/host-api.js";
+import { TrackRecordClient } from "../../talent/record-client.js";
 import { countAudience, countUnserved } from "../../talent/tally.js";
 import { Random } from "../partitions/random.js";
 
@@ -166,7 +167,7 @@ test("the tally counts each output that can air a picture which is in no slot", 
   assert.deepEqual(count([], [{ role: "output", open: true, streams: [track] }]), [0, 1]);
 });
 
-test("neither a shed subscription nor a guest's own layout is a broadcast", () => {
+test("a shed subscription is no broadcast, and the own layout is one on any computer", () => {
   const track = { track: "a/camera", kind: "video" };
   const hosts = ["a", "b"].map((host) => ({ host, layout: { slots: [{ source: track.track }] } }));
   const manifest = { hosts, subscriptions: [{ ...track, host: "b" }] };
@@ -175,6 +176,15 @@ test("neither a shed subscription nor a guest's own layout is a broadcast", () =
     return [countAudience(show, track).broadcastCount, countUnserved(show, track)];
   };
   assert.deepEqual(count({}), [2, 0]);
-  assert.deepEqual(count({ isGuest: true }), [1, 0]);
+  assert.deepEqual(count({ isGuest: true }), [2, 0]);
   assert.deepEqual(count({ unservedKeys: new Set(["b/a/camera"]) }), [1, 1]);
+});
+
+test("a page adopts an earlier record that two polls in a row report", () => {
+  const client = new TrackRecordClient("page", assert.fail, () => {});
+  const states = [2, 1, 2, 1, 1].map((version) => {
+    client.applyRecord({ version, owner: "page", is_hidden: version === 1 });
+    return client.isHidden;
+  });
+  assert.deepEqual(states, [false, false, false, false, true]);
 });

@@ -4,6 +4,7 @@ import { test } from "node:test";
 
 import { openDisplay } from "../../talent/capture/devices.js";
 import { CapturePipeline } from "../../talent/capture/pipeline.js";
+import { H264Encoder } from "../../talent/capture/video-encoder.js";
 
 const flushTasks = () => new Promise((resolve) => setImmediate(resolve));
 
@@ -31,14 +32,17 @@ class FakeEncoder {
   close() {}
 }
 
-test("a repeated picture has the current time, and states the age of its capture", async (context) => {
-  let nowMs = 0;
+let nowMs = 0;
+
+/** Returns a pipeline of a shared screen, whose host has the records `tracks`. */
+function startPipeline(context, tracks = {}) {
+  nowMs = 0;
   const sentMetadata = [];
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(performance, "now", () => nowMs);
   context.mock.method(globalThis, "fetch", async () => ({
     ok: true,
-    json: async () => ({ invitation_id: "", timestamp_us: nowMs * 1000, tracks: {} }),
+    json: async () => ({ invitation_id: "", timestamp_us: nowMs * 1000, tracks }),
   }));
   Object.assign(globalThis, {
     location: { origin: "http://host" },
@@ -66,6 +70,45 @@ test("a repeated picture has the current time, and states the age of its capture
   const { readable, writable } = new TransformStream();
   const writer = writable.getWriter();
   pipeline.setSource({ frames: readable, deviceDelayMs: 0, isDisplay: true });
+  return { pipeline, writer, sentMetadata };
+}
+
+test("a Hide on another device applies without the page's main thread", async (context) => {
+  const tracks = { screen: { version: 1, is_hidden: false } };
+  const { pipeline, writer } = startPipeline(context, tracks);
+  const pictureTimes = [];
+  context.mock.method(H264Encoder.prototype, "encodePicture", (picture) => {
+    if (picture) pictureTimes.push(nowMs);
+  });
+  pipeline.setMode("live");
+  while (nowMs < 3000) {
+    if (nowMs === 1500) tracks.screen = { version: 2, is_hidden: true };
+    nowMs += 100;
+    await writer.write(new FakeFrame(null, { timestamp: nowMs * 1000 }));
+    await flushTasks();
+    context.mock.timers.tick(100);
+    pipeline.handleTick();
+  }
+  assert.ok(pictureTimes.at(-1) >= 1500 && pictureTimes.at(-1) <= 2100, `${pictureTimes}`);
+});
+
+test("a picture from under Hide is not repeated after Show", async (context) => {
+  const { pipeline, writer } = startPipeline(context);
+  const encodePicture = context.mock.method(H264Encoder.prototype, "encodePicture", () => {});
+  pipeline.setMode("hidden");
+  while (nowMs < 3000) {
+    nowMs += 100;
+    if (nowMs <= 1000) await writer.write(new FakeFrame(null, { timestamp: nowMs * 1000 }));
+    if (nowMs === 1500) pipeline.setMode("live");
+    await flushTasks();
+    context.mock.timers.tick(100);
+    pipeline.handleTick();
+  }
+  assert.deepEqual([...new Set(encodePicture.mock.calls.map((it) => it.arguments[0]))], [null]);
+});
+
+test("a repeated picture has the current time, and states the age of its capture", async (context) => {
+  const { pipeline, writer, sentMetadata } = startPipeline(context);
   pipeline.setMode("hidden");
   while (nowMs < 1000) {
     if (nowMs === 700) pipeline.setMode("live");

@@ -4,11 +4,13 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use axum::extract::State;
 use axum::{Extension, Json};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::task::spawn_blocking;
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{ApiJson, ApiPath};
 use trackmesh_protocol::invitation::Invitation;
@@ -22,6 +24,7 @@ use crate::handle::HostHandle;
 
 /// Beyond it, the record that changed first is dropped.
 const MAX_RECORD_COUNT: usize = 1024;
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Exists while a page's socket is open.
 pub(super) struct SocketGuard;
@@ -33,6 +36,9 @@ pub struct TrackRecord {
     /// The page that last put the track on air.
     owner: Option<String>,
     is_hidden: bool,
+    /// When a page last claimed or showed the track.
+    #[serde(skip)]
+    shown_at: Option<Instant>,
     /// The owner's latest socket. `None` until its first one since its claim and the host's start.
     #[serde(skip)]
     socket: Option<Weak<SocketGuard>>,
@@ -46,6 +52,9 @@ pub struct TrackRecordChange {
     expected_version: u64,
     owner: Option<String>,
     is_hidden: Option<bool>,
+    /// The time since that click. It does not hide a track that a page has claimed or shown since.
+    #[serde(default)]
+    age_ms: u64,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -84,12 +93,18 @@ impl PageStore {
     fn apply_change(&self, track: String, change: TrackRecordChange) -> TrackRecord {
         let mut records = self.records.lock();
         let mut record = records.get(&track).cloned().unwrap_or_default();
+        let age = Duration::from_millis(change.age_ms);
         if change.expected_version == record.version {
+            if change.owner.is_some() || change.is_hidden == Some(false) {
+                record.shown_at = Some(Instant::now());
+            }
             record.is_hidden = change.is_hidden.unwrap_or(record.is_hidden);
             if change.owner.is_some() {
                 (record.owner, record.socket) = (change.owner, None);
             }
-        } else if change.is_hidden == Some(true) {
+        } else if change.is_hidden == Some(true)
+            && record.shown_at.is_none_or(|time| time.elapsed() >= age)
+        {
             record.is_hidden = true;
         } else {
             return record;
@@ -106,11 +121,24 @@ impl PageStore {
     }
 
     /// Blocks until the records are on disk.
-    fn save_records(&self) {
-        let Some(path) = &*self.path.lock() else { return };
+    fn save_records(&self) -> anyhow::Result<()> {
+        let Some(path) = &*self.path.lock() else { return Ok(()) };
         let json = serde_json::to_vec(&*self.records.lock()).expect("records serialize to JSON");
-        if let Err(error) = write_secret_file(path, &json) {
-            tracing::warn!("a restart will forget the page's Mute and Hide: {error:#}");
+        write_secret_file(path, &json)
+    }
+
+    /// Repeats a failed write, as on a full disk. Only the task of the latest `version` does so.
+    async fn save_until_durable(self: Arc<Self>, version: u64) {
+        for attempt in 0_u64.. {
+            let store = self.clone();
+            let Ok(Err(error)) = spawn_blocking(move || store.save_records()).await else { return };
+            if attempt == 0 {
+                tracing::warn!("a restart may forget the page's Mute and Hide: {error:#}");
+            }
+            tokio::time::sleep(SAVE_RETRY_INTERVAL).await;
+            if self.records.lock().values().any(|record| record.version > version) {
+                return;
+            }
         }
     }
 
@@ -168,7 +196,7 @@ pub async fn change_track_record(
         .and_then(|()| change.owner.iter().try_for_each(|name| validate_name("owner", name)))
         .map_err(|error| Problem::new(400, "invalid_name", error))?;
     let record = store.apply_change(track, change);
-    tokio::task::spawn_blocking(move || store.save_records());
+    tokio::spawn(store.save_until_durable(record.version));
     Ok(Json(record))
 }
 
@@ -188,8 +216,12 @@ mod tests {
         owner: Option<&str>,
         is_hidden: Option<bool>,
     ) -> TrackRecord {
-        let change =
-            TrackRecordChange { expected_version, owner: owner.map(Into::into), is_hidden };
+        let change = TrackRecordChange {
+            expected_version,
+            owner: owner.map(Into::into),
+            is_hidden,
+            age_ms: 0,
+        };
         store.apply_change("voice".into(), change)
     }
 
@@ -205,11 +237,37 @@ mod tests {
     }
 
     #[test]
+    fn a_mute_that_precedes_the_claim_of_another_page_does_not_hide_the_track() {
+        let store = PageStore::default();
+        let expected_version = change_voice(&store, 0, Some("computer"), None).version;
+        change_voice(&store, expected_version, Some("phone"), None);
+        for (age_ms, expected) in [(86_400_000, false), (0, true)] {
+            let change =
+                TrackRecordChange { expected_version, owner: None, is_hidden: Some(true), age_ms };
+            assert_eq!(store.apply_change("voice".into(), change).is_hidden, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_save_is_repeated() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Arc::new(open_store(&directory, "show"));
+        let path = directory.path().join("page-state");
+        std::fs::create_dir(&path).unwrap();
+        let version = change_voice(&store, 0, None, Some(true)).version;
+        let task = tokio::spawn(store.save_until_durable(version));
+        tokio::time::sleep(3 * SAVE_RETRY_INTERVAL).await;
+        std::fs::remove_dir(&path).unwrap();
+        task.await.unwrap();
+        assert!(open_store(&directory, "show").records.lock()["voice"].is_hidden);
+    }
+
+    #[test]
     fn the_owner_and_its_mute_outlast_a_restart() {
         let directory = tempfile::tempdir().unwrap();
         let store = open_store(&directory, "rehearsal");
         change_voice(&store, 0, Some("phone"), Some(true));
-        store.save_records();
+        store.save_records().unwrap();
         let restarted = open_store(&directory, "rehearsal");
         assert!(restarted.records.lock()["voice"].is_hidden);
         assert!(restarted.admit_socket("voice", "computer", true).is_none());
