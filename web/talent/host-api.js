@@ -15,6 +15,16 @@ export function createContact({ invitation_id: invitationId, timestamp_us: times
 }
 
 /**
+ * Returns the current session time, also during an outage. Unlike `performance.now()`, the system
+ * clock counts a sleep.
+ *
+ * @param {Contact} contact
+ */
+export function estimateSessionUs({ sessionTimeMs, unixTimeMs }) {
+  return Math.round(1000 * (sessionTimeMs + Math.max(0, Date.now() - unixTimeMs)));
+}
+
+/**
  * Returns whether what was on air at `previous` may return to air at `current`. A step of only one
  * of the two clocks is a correction, and no outage.
  *

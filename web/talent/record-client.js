@@ -15,8 +15,8 @@ export class TrackRecordClient {
   /** @type {{owner?: string, is_hidden?: boolean}} The clicks that the host has not answered. */
   #pending = {};
   #isSending = false;
-  /** The value of `Date.now()`, which also counts sleep, at the last Mute or Hide. */
-  #hiddenAtMs = 0;
+  /** @type {number | undefined} The session time of the last Mute or Hide. */
+  #hiddenAtUs;
   /** The lower version that the last poll had. If the next has it too, the host has lost a save. */
   #polledVersion = 0;
   #pageId;
@@ -54,10 +54,13 @@ export class TrackRecordClient {
     this.#onChange();
   }
 
-  /** @param {boolean} isHidden */
-  setHidden(isHidden) {
+  /**
+   * @param {boolean} isHidden
+   * @param {number} clickedAtUs On the session clock.
+   */
+  setHidden(isHidden, clickedAtUs) {
     this.#pending.is_hidden = isHidden;
-    if (isHidden) this.#hiddenAtMs = Date.now();
+    if (isHidden) this.#hiddenAtUs = clickedAtUs;
     this.#sendPending();
   }
 
@@ -79,8 +82,11 @@ export class TrackRecordClient {
     this.#isSending = true;
     while (Object.keys(this.#pending).length > 0) {
       const sent = { ...this.#pending };
-      const ageMs = sent.is_hidden ? Math.max(0, Date.now() - this.#hiddenAtMs) : 0;
-      const change = { ...sent, expected_version: this.#record.version, age_ms: ageMs };
+      const change = {
+        ...sent,
+        expected_version: this.#record.version,
+        hidden_at_us: this.#hiddenAtUs,
+      };
       const record = await this.#sendChange(change).catch(() => sleep(RETRY_INTERVAL_MS));
       if (!record) continue;
       this.#record = record;

@@ -3,7 +3,7 @@
 import { sleep } from "../common/sleep.js";
 import { openCamera, openDisplay, openMicrophone } from "./capture/devices.js";
 import { TrackPublisher } from "./capture/publisher.js";
-import { fetchFromHost } from "./host-api.js";
+import { estimateSessionUs, fetchFromHost } from "./host-api.js";
 import { TrackRecordClient } from "./record-client.js";
 import { PAGE_ID, loadSetting, saveSetting } from "./settings.js";
 
@@ -117,7 +117,7 @@ export class Source {
   /** @param {boolean} isHidden */
   setHidden(isHidden) {
     this.settings.isHidden = isHidden;
-    this.#record.setHidden(isHidden);
+    this.#saveHidden(isHidden);
     if (!isHidden && !this.#hasTrack) this.#claimTrack();
     this.#followRecord();
     saveSetting(this.#settingName, this.settings);
@@ -163,9 +163,14 @@ export class Source {
     this.#record.close();
   }
 
+  /** @param {boolean} isHidden */
+  #saveHidden(isHidden) {
+    this.#record.setHidden(isHidden, estimateSessionUs(this.#owner.getContact()));
+  }
+
   #claimTrack() {
     if (!this.#isOnAir) return;
-    if (this.settings.isHidden && !this.#record.isHidden) this.#record.setHidden(true);
+    if (this.settings.isHidden && !this.#record.isHidden) this.#saveHidden(true);
     this.#record.claimTrack();
   }
 

@@ -160,15 +160,19 @@ export class CapturePipeline {
   async #readFrames({ frames, deviceDelayMs, isDisplay }) {
     const reader = (this.#reader = receiveFrames(frames).getReader());
     const clock = new CaptureClock(deviceDelayMs);
-    for (;;) {
+    for (let previousAtMs = Infinity; ;) {
       const { value: frame } = await reader.read();
       if (this.#reader !== reader) return frame?.close();
       if (!frame) return this.#endSource();
       const nowMs = (this.#lastFrameAtMs = performance.now());
       const durationMs = frame instanceof AudioData ? frame.duration / 1000 : 0;
       const capturedAtMs = clock.convertTimestamp(frame.timestamp / 1000, nowMs, durationMs);
-      const earliestMs = (capturedAtMs ?? nowMs - MAX_INITIAL_WAIT_MS) - clock.errorMs;
-      if (capturedAtMs !== null) this.#recordError(capturedAtMs + durationMs, clock.errorMs);
+      // After a stall, the first capture of a display can have the content from before it.
+      const pauseMs = (capturedAtMs ?? -Infinity) - previousAtMs;
+      const errorMs = clock.errorMs + (isDisplay && pauseMs > REPEAT_DELAY_MS ? pauseMs : 0);
+      previousAtMs = capturedAtMs ?? Infinity;
+      const earliestMs = (capturedAtMs ?? nowMs - MAX_INITIAL_WAIT_MS) - errorMs;
+      if (capturedAtMs !== null) this.#recordError(capturedAtMs + durationMs, errorMs);
       if (frame instanceof AudioData) {
         if (capturedAtMs !== null) this.#encodeAudio(frame, capturedAtMs, earliestMs);
       } else {

@@ -98,7 +98,9 @@ test("a picture from under Hide is not repeated after Show", async (context) => 
   pipeline.setMode("hidden");
   while (nowMs < 3000) {
     nowMs += 100;
-    if (nowMs <= 1000) await writer.write(new FakeFrame(null, { timestamp: nowMs * 1000 }));
+    // The first capture after the stall has the content from before it.
+    if (nowMs <= 1000 || nowMs === 2500)
+      await writer.write(new FakeFrame(null, { timestamp: nowMs * 1000 }));
     if (nowMs === 1500) pipeline.setMode("live");
     await flushTasks();
     context.mock.timers.tick(100);

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -38,7 +38,7 @@ pub struct TrackRecord {
     is_hidden: bool,
     /// When a page last claimed or showed the track.
     #[serde(skip)]
-    shown_at: Option<Instant>,
+    shown_at: Option<SessionTimestamp>,
     /// The owner's latest socket. `None` until its first one since its claim and the host's start.
     #[serde(skip)]
     socket: Option<Weak<SocketGuard>>,
@@ -52,9 +52,8 @@ pub struct TrackRecordChange {
     expected_version: u64,
     owner: Option<String>,
     is_hidden: Option<bool>,
-    /// The time since that click. It does not hide a track that a page has claimed or shown since.
-    #[serde(default)]
-    age_ms: u64,
+    /// The time of a click on Mute or Hide, which does not undo a later claim or Show.
+    hidden_at_us: Option<SessionTimestamp>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -90,21 +89,24 @@ impl PageStore {
         }
     }
 
-    fn apply_change(&self, track: String, change: TrackRecordChange) -> TrackRecord {
+    fn apply_change(
+        &self,
+        track: String,
+        change: TrackRecordChange,
+        now: Option<SessionTimestamp>,
+    ) -> TrackRecord {
         let mut records = self.records.lock();
         let mut record = records.get(&track).cloned().unwrap_or_default();
-        let age = Duration::from_millis(change.age_ms);
+        let is_outdated = change.hidden_at_us.is_some() && change.hidden_at_us < record.shown_at;
         if change.expected_version == record.version {
             if change.owner.is_some() || change.is_hidden == Some(false) {
-                record.shown_at = Some(Instant::now());
+                record.shown_at = now;
             }
             record.is_hidden = change.is_hidden.unwrap_or(record.is_hidden);
             if change.owner.is_some() {
                 (record.owner, record.socket) = (change.owner, None);
             }
-        } else if change.is_hidden == Some(true)
-            && record.shown_at.is_none_or(|time| time.elapsed() >= age)
-        {
+        } else if change.is_hidden == Some(true) && !is_outdated {
             record.is_hidden = true;
         } else {
             return record;
@@ -188,6 +190,7 @@ pub async fn get_page_state(
     responses((status = 200, body = TrackRecord), (status = "default", body = Problem)),
 )]
 pub async fn change_track_record(
+    State(host): State<HostHandle>,
     Extension(store): Extension<Arc<PageStore>>,
     ApiPath(track): ApiPath<String>,
     ApiJson(change): ApiJson<TrackRecordChange>,
@@ -195,7 +198,7 @@ pub async fn change_track_record(
     validate_name("track", &track)
         .and_then(|()| change.owner.iter().try_for_each(|name| validate_name("owner", name)))
         .map_err(|error| Problem::new(400, "invalid_name", error))?;
-    let record = store.apply_change(track, change);
+    let record = store.apply_change(track, change, host.get_session_timestamp().await.ok());
     tokio::spawn(store.save_until_durable(record.version));
     Ok(Json(record))
 }
@@ -220,9 +223,9 @@ mod tests {
             expected_version,
             owner: owner.map(Into::into),
             is_hidden,
-            age_ms: 0,
+            hidden_at_us: None,
         };
-        store.apply_change("voice".into(), change)
+        store.apply_change("voice".into(), change, Some(SessionTimestamp(10)))
     }
 
     #[test]
@@ -241,10 +244,18 @@ mod tests {
         let store = PageStore::default();
         let expected_version = change_voice(&store, 0, Some("computer"), None).version;
         change_voice(&store, expected_version, Some("phone"), None);
-        for (age_ms, expected) in [(86_400_000, false), (0, true)] {
-            let change =
-                TrackRecordChange { expected_version, owner: None, is_hidden: Some(true), age_ms };
-            assert_eq!(store.apply_change("voice".into(), change).is_hidden, expected);
+        for (hidden_at_us, expected) in [(9, false), (11, true)] {
+            let hidden_at_us = Some(SessionTimestamp(hidden_at_us));
+            let change = TrackRecordChange {
+                expected_version,
+                owner: None,
+                is_hidden: Some(true),
+                hidden_at_us,
+            };
+            assert_eq!(
+                store.apply_change("voice".into(), change, Some(SessionTimestamp(10))).is_hidden,
+                expected
+            );
         }
     }
 
