@@ -4,7 +4,7 @@
 
 **Cause:** The fix of `unknown-codec-shifts-stream-mapping.md` took each `private_stream_1` without a descriptor for audio. FFmpeg also writes subtitles that way.
 
-**Fix:** Such a stream is data if its first packet is a text cue.
+**Fix:** Such a stream is data if its first packet is a text cue. Where each kind has one known stream, so is one that stays silent for 3 s, until it shows otherwise.
 
 **Cost:** Binary data in that form still counts as audio.
 

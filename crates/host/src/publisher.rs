@@ -8,8 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use trackmesh_host_core::{CaptureTime, FrameAnnotations, PublishError, PublishReceipt};
-use trackmesh_media::codec::h264::AccessUnit;
-use trackmesh_media::ingest::{TrackFrame, TrackTarget};
+use trackmesh_media::ingest::{PictureInspector, TrackFrame, TrackTarget};
 use trackmesh_media::output::describe_format;
 use trackmesh_media::silence::SilenceDetector;
 use trackmesh_protocol::frame::PublishMetadata;
@@ -113,12 +112,6 @@ pub(crate) async fn announce_still_pictures(host: HostHandle) {
 /// Returns whether a source with `protocol` has the host's token or its standard input.
 fn is_authenticated(protocol: &str) -> bool {
     !matches!(protocol, "udp" | "tcp")
-}
-
-/// Returns whether a decoder without parameter sets can start at `payload`, which is no IDR picture.
-fn is_complete_recovery_point(payload: &[u8]) -> bool {
-    let unit = AccessUnit::parse(payload);
-    !unit.is_keyframe() && unit.is_recovery_point() && unit.parse_format().is_some()
 }
 
 /// Holds the current [`Publisher`] of each stream.
@@ -280,6 +273,7 @@ pub struct Publisher {
     annotations: Mutex<FrameAnnotations>,
     /// Present if silent frames may be omitted.
     silence: Mutex<Option<SilenceDetector>>,
+    inspector: Mutex<PictureInspector>,
     backlog: Option<SocketBacklog>,
     /// That of the encoder, such as `whip`. Empty for other sources.
     protocol: String,
@@ -321,6 +315,7 @@ impl Publisher {
                 ..Default::default()
             }),
             silence: Mutex::new((!protocol.is_empty()).then(SilenceDetector::default)),
+            inspector: Mutex::default(),
             backlog: None,
             repeats_pictures: false,
             protocol,
@@ -401,14 +396,20 @@ impl Publisher {
         self.host.call(move |state, now| state.publishers.record_activity(now, &stream)).await
     }
 
-    fn annotate_frame(&self, payload: &[u8], keyframe: bool) -> FrameAnnotations {
+    fn annotate_frame(&self, payload: &[u8], metadata: PublishMetadata) -> FrameAnnotations {
         let mut next = self.annotations.lock();
-        if let Some(format) = describe_format(payload, keyframe) {
+        if let Some(format) = describe_format(payload, metadata.keyframe) {
             next.format = format;
         }
         // Ingest has examined its own frames.
         if self.protocol.is_empty() && !next.is_opaque {
-            next.is_recovery_point = is_annex_b(payload) && is_complete_recovery_point(payload);
+            // The limit keeps differences of invalid timestamps from overflowing.
+            let stated_us = metadata.timestamp_us.map(|it| it.0.min(1 << 61).cast_signed());
+            let time_us = stated_us.unwrap_or_else(|| self.host.clock.now().0);
+            let inspect = || self.inspector.lock().inspect_picture(time_us, payload);
+            let picture = is_annex_b(payload).then(inspect).unwrap_or_default();
+            next.is_recovery_point = picture.is_recovery_point;
+            next.stale_reference_age = picture.stale_reference_age;
         }
         let follows_loss = std::mem::take(&mut next.follows_loss);
         let is_silent = !is_annex_b(payload)
@@ -422,7 +423,7 @@ impl Publisher {
         metadata: PublishMetadata,
         payload: Bytes,
     ) -> Result<PublishReceipt, HostError> {
-        let mut annotations = self.annotate_frame(&payload, metadata.keyframe);
+        let mut annotations = self.annotate_frame(&payload, metadata);
         if metadata.timestamp_us.is_none() {
             annotations.capture_time = CaptureTime::Bounded;
         }

@@ -288,3 +288,20 @@ fn a_pause_of_the_video_beside_batched_audio_is_no_loss_on_a_reliable_transport(
         }
     }
 }
+
+#[test]
+fn a_drop_of_published_pictures_that_wraps_frame_num_names_the_stale_references() {
+    require_program!("ffmpeg");
+    for (b_frame_count, lost_indexes) in
+        [(0, 0..0), (3, 0..0), (0, 10..26), (1, 11..43), (3, 9..41)]
+    {
+        let clip = encode_clip(&format!("-an -g 80 -bf {b_frame_count} -b_strategy 0"));
+        let mut inspector = crate::ingest::PictureInspector::default();
+        let frames = (0..).zip(select_frames(demux_frames(&clip)));
+        for (index, frame) in frames.filter(|(index, _)| !lost_indexes.contains(index)) {
+            let picture = inspector.inspect_picture(frame.presentation_time_us, &frame.payload);
+            let expected = !lost_indexes.is_empty() && index == lost_indexes.end;
+            assert_eq!(picture.stale_reference_age.is_some(), expected, "{index} {lost_indexes:?}");
+        }
+    }
+}

@@ -3,6 +3,7 @@
 mod backlog_detector;
 mod cadence;
 mod clock;
+mod inspector;
 mod mapping;
 mod pipeline;
 mod references;
@@ -15,6 +16,7 @@ use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::validation::InvalidValue;
 
 pub use backlog_detector::BacklogDetector;
+pub use inspector::{PictureInspector, PictureProperties};
 pub use mapping::{TrackMapping, TrackTarget};
 pub use pipeline::{IngestPipeline, TrackFrame};
 pub(crate) use timeline::MAX_ARRIVAL_AGE_US;
@@ -132,7 +134,7 @@ pub enum IngestError {
     #[error("the input has program_count={0}, expected 1 (ffmpeg: remove -program)")]
     ProgramCount(usize),
     #[error(
-        "the stream with pid={pid:#x} and stream_type={stream_type:#04x} sends nothing that shows whether it is audio or video, so the streams after it map to no track; remove it or put it last (ffmpeg: -map)"
+        "the stream with pid={pid:#x} and stream_type={stream_type:#04x} did not show in time whether it is audio or video, so the streams after it map to no track; remove it or put it last (ffmpeg: -map)"
     )]
     UnidentifiedStream { pid: u16, stream_type: u8 },
     #[error("the input is lead_ms={lead_ms} ahead of real time (ffmpeg: put -re before each -i)")]

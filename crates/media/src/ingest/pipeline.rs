@@ -26,7 +26,7 @@ const MIN_CLOCK_STEP_US: i64 = 80_000;
 const MAX_SLEW_DIVISOR: i64 = 10;
 const MAX_READING_ERROR_US: i64 = 10;
 /// Exceeds the longest audio frame, and is shorter than an outage in which `frame_num` wraps.
-const MAX_CONTIGUOUS_INTERVAL_US: i64 = 130_000;
+pub(super) const MAX_CONTIGUOUS_INTERVAL_US: i64 = 130_000;
 
 /// A frame that is ready to publish.
 #[derive(Clone, Debug, PartialEq)]

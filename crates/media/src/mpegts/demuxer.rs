@@ -34,6 +34,8 @@ pub struct Demuxer {
     program: Option<Program>,
     /// Set until `streams` follows `program`.
     pending_program: Option<PendingProgram>,
+    /// The streams that got no position because they had sent nothing, until their first PES packet.
+    silent_streams: Vec<ProgramStream>,
     /// By stream index. A stream that leaves the program keeps its index for a successor.
     streams: Vec<ElementaryStream>,
     /// The streams that the PMT does not identify, until their first PES packet.
@@ -63,6 +65,7 @@ impl Demuxer {
             program_reader: ProgramReader::new(),
             program: None,
             pending_program: None,
+            silent_streams: Vec::new(),
             streams: Vec::new(),
             unidentified_streams: Vec::new(),
             announced_streams: None,
@@ -131,16 +134,31 @@ impl Demuxer {
             }
         }
         let Some(pending) = &mut self.pending_program else {
+            self.check_silent_streams(packet)?;
             self.route_packet(packet);
             return Ok(());
         };
         let is_complete = pending.hold_packet(packet, self.now)?;
         if let Some(pending) = self.pending_program.take_if(|_| is_complete) {
+            self.silent_streams = pending.list_silent_streams();
             self.set_streams(&pending.program);
             let packets = pending.packets.chunks(Packet::SIZE);
             packets.for_each(|bytes| self.route_packet(&Packet::new(bytes)));
         }
         Ok(())
+    }
+
+    /// Fails if `packet` shows that the streams after a silent one have the wrong positions.
+    fn check_silent_streams(&mut self, packet: &Packet) -> Result<(), IngestError> {
+        let is_started = |it: &mut ProgramStream| {
+            it.pid == packet.pid() && packet.payload_unit_start_indicator()
+        };
+        match self.silent_streams.extract_if(.., is_started).next() {
+            Some(ProgramStream { pid, stream_type, .. }) if read_stream_kind(packet).is_some() => {
+                Err(IngestError::UnidentifiedStream { pid: pid.into(), stream_type })
+            }
+            _ => Ok(()),
+        }
     }
 
     fn route_packet(&mut self, packet: &Packet) {

@@ -9,11 +9,13 @@ use mpeg2ts_reader::packet::Packet;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::time::MonotonicTime;
 
-use super::program::{Program, read_stream_kind};
+use super::program::{Program, ProgramStream, read_stream_kind};
 use crate::ingest::IngestError;
 
 /// Exceeds the lookahead of common encoders, and is shorter than the longest initial burst.
 const IDENTIFICATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// Where each kind has one known stream, a stream that is silent for this long is taken for subtitles.
+const SPARSE_STREAM_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HELD_BYTES: usize = 32 << 20;
 
 pub(super) struct PendingProgram {
@@ -34,6 +36,11 @@ impl PendingProgram {
         };
         let awaited_indexes = (0..end_index).filter(is_awaited).collect();
         Self { program, packets: Vec::new(), awaited_indexes, started_at: now }
+    }
+
+    /// Lists the streams that are taken for data without evidence, once `hold_packet` has returned true.
+    pub fn list_silent_streams(&self) -> Vec<ProgramStream> {
+        self.awaited_indexes.iter().map(|index| self.program.streams[*index].clone()).collect()
     }
 
     /// Returns whether `program` now describes each stream that has a position.
@@ -57,6 +64,11 @@ impl PendingProgram {
         let Some(stream) = self.awaited_indexes.first().map(|index| &streams[*index]) else {
             return Ok(true);
         };
+        let kinds = streams.iter().flat_map(|it| &it.description).map(|it| it.kind);
+        let is_single = |kind| kinds.clone().filter(|other| *other == kind).count() == 1;
+        if now - self.started_at > SPARSE_STREAM_TIMEOUT && kinds.clone().all(is_single) {
+            return Ok(true);
+        }
         if now - self.started_at > IDENTIFICATION_TIMEOUT || self.packets.len() > MAX_HELD_BYTES {
             let (pid, stream_type) = (stream.pid.into(), stream.stream_type);
             return Err(IngestError::UnidentifiedStream { pid, stream_type });

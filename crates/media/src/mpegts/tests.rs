@@ -213,13 +213,26 @@ fn a_private_stream_counts_as_audio_unless_it_has_text() {
 }
 
 #[test]
+fn a_silent_stream_before_the_only_audio_is_skipped_until_it_shows_audio() {
+    let mut demuxer = Demuxer::new(Framing::ByteStream);
+    let results = [(1, 0), (1, 4_000_000), (0, 5_000_000)].map(|(index, time_us)| {
+        let frame = build_frame(index, time_us, build_payload(Codec::Aac, 9));
+        let mut input = mux_frames(&[Codec::Aac; 2], &[frame]);
+        replace_first_stream_type(&mut input, 0x06);
+        demuxer.record_arrival(trackmesh_protocol::time::MonotonicTime(time_us));
+        demuxer.handle_input(&input).map(|events| !select_frames(events).is_empty()).ok()
+    });
+    assert_eq!(results, [Some(false), Some(true), None]);
+}
+
+#[test]
 fn a_silent_stream_of_an_unknown_kind_is_refused_and_one_of_data_is_skipped() {
     let unidentified = IngestError::UnidentifiedStream { pid: 0x40, stream_type: 0x06 };
     for (stream_type, expected) in [(0x06, [Ok(0), Err(unidentified)]), (0x86, [Ok(1), Ok(1)])] {
         let mut demuxer = Demuxer::new(Framing::ByteStream);
         let frame_counts = [0, 9_000_000].map(|time_us| {
             let frame = build_frame(1, time_us, build_payload(Codec::Aac, 9));
-            let mut input = mux_frames(&[Codec::Aac; 2], &[frame]);
+            let mut input = mux_frames(&[Codec::Aac; 3], &[frame]);
             replace_first_stream_type(&mut input, stream_type);
             demuxer.record_arrival(trackmesh_protocol::time::MonotonicTime(time_us));
             demuxer.handle_input(&input).map(|events| select_frames(events).len())
