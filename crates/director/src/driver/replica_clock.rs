@@ -299,6 +299,14 @@ mod tests {
                     clocks[receiver].advance_time(create_sample(time_us, sample));
                     let report = ClockReport { unix_time, session_time: Some(session_time) };
                     clocks[receiver].handle_report(&voters, ReplicaId(sender as u64), report);
+                    // A report precedes the answer to a claim.
+                    if clocks[sender].create_claim().is_some() && receiver != sender {
+                        let now = clocks[receiver].now;
+                        let session_time = Some(clocks[receiver].group.get_timestamp(now));
+                        let (id, report) =
+                            (ReplicaId(receiver as u64), ClockReport { unix_time, session_time });
+                        clocks[sender].handle_report(&voters, id, report);
+                    }
                     if let Some(claim) = clocks[sender].create_claim()
                         && clocks[receiver].confirms_claim(claim)
                     {
