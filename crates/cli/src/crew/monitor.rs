@@ -15,7 +15,7 @@ use trackmesh_client::ClientError;
 use trackmesh_host::api::{AccessPolicy, serve_monitor_api};
 use trackmesh_host::network::find_default_listen_address;
 use trackmesh_host::{Host, HostOptions};
-use trackmesh_protocol::api::{ChangeRequest, HostState, InvitationRequest};
+use trackmesh_protocol::api::{ChangeRequest, HostState, InvitationRequest, Problem};
 use trackmesh_protocol::control::Rejection;
 use trackmesh_protocol::keys::PrivateKey;
 use trackmesh_protocol::manifest::HostRole;
@@ -80,9 +80,18 @@ async fn add_monitor(connection: &Connection, session: &str, name: &str) -> anyh
         view.role == HostRole::Monitor && matches!(view.state, HostState::Down | HostState::Left)
     });
     let removals = stale.map(|view| Operation::RemoveHost { host: view.host });
-    let operations = Vec::from_iter(removals.chain([build_addition(name)]));
-    client.submit_change(session, &operations.into()).await?;
-    Ok(())
+    let mut operations = Vec::from_iter(removals.chain([build_addition(name)]));
+    loop {
+        match client.submit_change(session, &operations.clone().into()).await {
+            // Another monitor has just removed that one.
+            Err(ClientError::Problem(Problem { operation_index: Some(index), .. }))
+                if index + 1 < operations.len() =>
+            {
+                operations.remove(index);
+            }
+            result => return Ok(result.map(drop)?),
+        }
+    }
 }
 
 /// The directors remove the monitors of a stored token, but do not store that of `director init`.

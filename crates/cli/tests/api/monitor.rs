@@ -9,11 +9,11 @@ use tokio::process::{Child, Command};
 
 use crate::fixture::{Cluster, WAIT_TIMEOUT, send_request, wait_until};
 
-async fn wait_until_joined(cluster: &Cluster, name: &Value) {
+async fn wait_for_state(cluster: &Cluster, name: &Value, state: &str) {
     wait_until(async || {
         let status = cluster.get_json("status").await;
         let mut hosts = status["hosts"].as_array().unwrap().iter();
-        hosts.any(|host| host["host"] == *name && host["state"] == "up")
+        hosts.any(|host| host["host"] == *name && host["state"] == state)
     })
     .await;
 }
@@ -29,7 +29,7 @@ async fn start_monitor(cluster: &Cluster, token: &str) -> (Child, Value) {
         .unwrap();
     let line = BufReader::new(process.stdout.take().unwrap()).lines().next_line().await.unwrap();
     let name = serde_json::from_str::<Value>(&line.unwrap()).unwrap()["host"].take();
-    wait_until_joined(cluster, &name).await;
+    wait_for_state(cluster, &name, "up").await;
     (process, name)
 }
 
@@ -48,7 +48,7 @@ async fn a_monitor_returns_if_another_has_removed_it_but_not_if_the_crew_has() {
         cluster.post_body("changes", json!({"operations": [removal, addition]})).await.0,
         200
     );
-    wait_until_joined(&cluster, &name).await;
+    wait_for_state(&cluster, &name, "up").await;
     assert_eq!(cluster.post_body("changes", json!({"operations": [removal]})).await.0, 200);
     assert_process_fails(process).await;
 }
@@ -88,4 +88,15 @@ async fn a_monitor_ends_with_the_token_of_the_group_file() {
         () = run_director => panic!("the director has exited"),
         () = assert_process_fails(process) => {}
     }
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn monitors_that_start_together_all_remove_one_that_has_crashed() {
+    let cluster = Cluster::start().await;
+    let token = &cluster.description.token.0;
+    let (mut process, name) = start_monitor(&cluster, token).await;
+    process.kill().await.unwrap();
+    wait_for_state(&cluster, &name, "down").await;
+    futures_util::future::join_all((0..4).map(|_| start_monitor(&cluster, token))).await;
 }

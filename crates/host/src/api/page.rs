@@ -39,7 +39,7 @@ pub struct TrackRecord {
     /// When a page last claimed or showed the track.
     #[serde(skip)]
     shown_at: Option<SessionTimestamp>,
-    /// The owner's latest socket. `None` until its first one since its claim and the host's start.
+    /// The owner's latest socket. `None` until its first one since its claim.
     #[serde(skip)]
     socket: Option<Weak<SocketGuard>>,
 }
@@ -81,10 +81,13 @@ impl PageStore {
         let records = (path.exists().then(read_records)).and_then(|result| {
             result.inspect_err(|error| tracing::warn!("ignoring {path:?}: {error:#}")).ok()
         });
+        let mut records: BTreeMap<String, TrackRecord> = records.unwrap_or_default();
+        // The restart has disconnected each page, which an encoder may have replaced before.
+        records.values_mut().for_each(|record| record.socket = Some(Weak::new()));
         let hash = Secret(format!("page\n{}", invitation.secret.0)).compute_hash();
         Self {
             invitation_id: hex::encode(&hash.0[..8]),
-            records: Mutex::new(records.unwrap_or_default()),
+            records: Mutex::new(records),
             path: Mutex::new(Some(path)),
         }
     }
@@ -285,6 +288,18 @@ mod tests {
         assert!(restarted.admit_socket("voice", "phone", false).is_some());
         assert_eq!(restarted.invitation_id, store.invitation_id);
         assert_ne!(open_store(&directory, "show").invitation_id, store.invitation_id);
+    }
+
+    #[test]
+    fn a_page_replaces_no_encoder_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory, "show");
+        change_voice(&store, 0, Some("page"), None);
+        store.save_records().unwrap();
+        let restarted = open_store(&directory, "show");
+        let admissions =
+            [false, true].map(|it| restarted.admit_socket("voice", "page", it).is_some());
+        assert_eq!(admissions, [false, true]);
     }
 
     #[test]
