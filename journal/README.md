@@ -7,6 +7,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 
 - [The libraries that parse peers' audio](audio-libraries.md)
 - [Audio on a second path](audio-second-path.md)
+- [The samples of an output and its timestamps](audio-sample-count.md)
 - [Decoding and scaling in the media stage](codec-choice.md)
 - [A codec model for the lab](codec-model.md)
 - [Leads on encoders and outputs](connector-leads.md)
@@ -21,6 +22,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Rendition switches and keyframes](rendition-switches.md)
 - [Planner: renditions by slot](renditions-by-slot.md)
 - [Which track a stream goes to](track-mapping.md)
+- [Readers that wait for a picture](waiting-pictures.md)
 - [WHIP simulcast](whip-simulcast.md)
 - [WHIP with real encoders](whip.md)
 
@@ -30,6 +32,8 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Takes on the compositor page](compositor-takes.md)
 - [Composing in the browser](compositor.md)
 - [The crew console](console.md)
+- [The page's capture times](page-capture-times.md)
+- [Where the talent's Mute and Hide are kept](page-state.md)
 - [The talent's page](talent-page.md)
 - [Windows, invitation files and keys](windows.md)
 
@@ -41,6 +45,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [The monitor bus](monitor-bus.md)
 - [The monitor mix](monitor-mix.md)
 - [The crew's multiview](multiview.md)
+- [One record of what was hidden](off-air-record.md)
 - [Silence gate](silence-gate.md)
 
 ## Edits
@@ -61,6 +66,8 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [The director at 4,000 and 25,000 hosts](director-scaling.md)
 - [Continuing after a restore or a rollback](epochs.md)
 - [Deciding that a host is down](host-liveness.md)
+- [Host status from the link graph](link-graph.md)
+- [Containing loops and panics](panic-containment.md)
 - [Directors in several regions](leader-placement.md)
 - [Hosts and replicas of another release](other-releases.md)
 - [Restarting beside a dead replica](restart-record.md)
@@ -70,6 +77,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [The start-up floor](startup-floor.md)
 - [The tuned rules of release 0.2.2, with their thresholds](tuned-rules-0.2.2.md)
 - [Sending committed updates to hosts](update-fan-out.md)
+- [Witness leases](witness-lease.md)
 
 ## Planner
 
