@@ -24,6 +24,7 @@ One function, `record_change`, derives the record from two manifests. The direct
 The publisher labels segments and its own frames from it, and a receiver checks again, because either may have missed a change.
 A removed track stays by name. The same name inherits it at any time, and another name of that host and kind for 70 s, the greatest input delay plus the greatest unconfirmed lateness.
 After a restore, each host reports its entries by name.
+A frame that may have been captured before its host joined counts as captured before every end, because that host saw neither the clock's steps nor the time of a commit.
 
 The property test now passes 2,100 seeds. Three of the first 1,100 failed in the test itself, which read a host's manifest version after the host had caught up.
 
@@ -40,6 +41,9 @@ These were decided by reading, unless a row says otherwise.
 | Only the time of the command | Built first. That is the time of the proposal, which [can precede the commit by seconds](bugs/late-commit-airs-end-of-break.md). A host takes the later of both |
 | Hosts add their clock's lead to the stored ends | A receiver that leads by an hour would silence others for an hour. The publisher subtracts its lead from each capture time |
 | Session time alone measures the delay | Built first. [A forward step of the clock](bugs/clock-step-airs-end-of-break.md) canceled it |
+| A host that joins raises every end to that time | A subscriber that joins would silence others' tracks, and clears would need a second rule in the ledger |
+| It distrusts only the recent ends | Neither a step of the clock nor the delay of a commit has a bound |
+| The directors move the ends at a step | It leaves the late commit, and a new leader has not seen the step |
 | A host keeps its copy across a rejoin | After a restore with a slow clock, its ends would lie in the future. The directors bound a report by their own time |
 | Seed the record from the old `hidden_until` | Replicas would need the old code to agree on it. It mattered for 10 s, less than an upgrade of directors and hosts takes |
 | The director appends a `subscribe` after a take with a standby entry | It would have to evaluate each prefix of the change. One flag of `apply_with_rules` keeps old entries as they were |
@@ -51,6 +55,7 @@ These were decided by reading, unless a row says otherwise.
 ## Cost
 
 - After talkback, every program waits for the input delay, and an unverified encoder for `confirm-input`. So can a new track that might be a rename.
+- After its host joins, a track that has ever been hidden waits for its input delay, however long ago that was.
 - One more audio frame is off air after each break or talkback.
 - A voice that only its own host airs is not recorded while a performer monitors it.
 - The limit of a host's message rose from 48 to 64 KiB.
@@ -59,7 +64,7 @@ These were decided by reading, unless a row says otherwise.
 ## What remains
 
 - A change that publisher and reader have both missed, and so a cut-off host's own output.
-- A change that was saved late, if publisher and reader both restart within the input delay.
+- After a late commit and a restart, a frame that states a capture time before that commit, if it is still new enough to publish.
 - A host that returns under another name, an encoder that moves to a track which existed before, and a rename that takes over 70 s.
 - More than 1,024 removed names in a session, or 128 in one host's report.
 

@@ -61,6 +61,8 @@ pub(super) struct Member {
     pub lost_tracks: BTreeMap<String, RetainedEdits>,
     /// `None` until the first snapshot.
     pub checkpoint: Option<Checkpoint>,
+    /// When the first snapshot was applied.
+    pub joined_at: MonotonicTime,
     pub manifest: Arc<Manifest>,
     pub peers: BTreeMap<HostId, Peer>,
     /// The joined hosts to which this host may not link.
@@ -113,6 +115,7 @@ impl Member {
             ended_sent_through: None,
             lost_tracks: BTreeMap::new(),
             checkpoint: None,
+            joined_at: now,
             manifest: Arc::default(),
             peers: BTreeMap::new(),
             hidden_peers: BTreeSet::new(),

@@ -353,6 +353,7 @@ impl HostCore {
             session_time,
             clock_lead: Duration::from_micros(member.clock.get_lead_us(now).max(0).cast_unsigned()),
             clock_step: (now - member.clock.last_step.0, member.clock.last_step.1),
+            time_since_join: now - member.joined_at,
             is_held,
         };
         member.publish_frame(&mut self.outputs, now, &frame)

@@ -180,6 +180,7 @@ impl Member {
         snapshot: &HostSnapshot,
     ) {
         if self.checkpoint.is_none() {
+            self.joined_at = now;
             let name = &snapshot.manifest.hosts[&self.host].name;
             outputs.events.push_event(HostEvent::Joined {
                 name: name.clone(),

@@ -17,6 +17,8 @@ use crate::delivery::Delivery;
 /// Later input waits for a confirmation or the end of its initial burst. Its lateness enters no
 /// verdict, which would be final, and brings back no `mask`.
 pub(super) const MAX_LATENESS: Duration = Duration::from_secs(10);
+/// The greatest delay that a segment can state. It puts a capture before every end of hiding.
+const UNKNOWN_DELAY: Duration = Duration::from_millis(u32::MAX as u64);
 
 /// What a frame's timestamp says about its capture.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,7 +50,7 @@ impl PublishedTrack {
     pub fn compute_audio_input_delay(&self, frame: &SubmittedFrame) -> Duration {
         match (self.descriptor.kind, frame.annotations.capture_time) {
             (TrackKind::Video, _) => Duration::ZERO,
-            (_, CaptureTime::Unverified) => Duration::from_millis(u32::MAX.into()),
+            (_, CaptureTime::Unverified) => UNKNOWN_DELAY,
             _ => self
                 .compute_clock_margin(frame)
                 .saturating_add(compute_lateness(frame) + frame.clock_lead),
@@ -85,10 +87,14 @@ impl PublishedTrack {
         }
     }
 
-    /// Adds a step of the session clock that may have followed the capture.
+    /// Adds a step of the session clock that may have followed the capture. A capture that may precede
+    /// the join has no bound, because the host has seen neither the steps nor the commits before it.
     fn compute_clock_margin(&self, frame: &SubmittedFrame) -> Duration {
         let (margin, (step_age, step)) = (self.get_margin(frame), frame.clock_step);
-        if step_age < margin.saturating_add(compute_lateness(frame)) {
+        let max_age = margin.saturating_add(compute_lateness(frame));
+        if frame.time_since_join < max_age {
+            UNKNOWN_DELAY
+        } else if step_age < max_age {
             margin + step
         } else {
             margin

@@ -119,6 +119,7 @@ pub(crate) struct SubmittedFrame<'a> {
     pub clock_lead: Duration,
     /// The age and the size of the session clock's latest forward step.
     pub clock_step: (Duration, Duration),
+    pub time_since_join: Duration,
     /// Whether peers may still report earlier timestamps that exceed this frame's. It is then not sent.
     pub is_held: bool,
 }

@@ -55,57 +55,6 @@ fn known_issue_a_rename_that_takes_over_70_s_airs_blanked_pictures() {
     show.run_for(5_000);
 }
 
-/// Returns a show just after the commit of an `end_break` that was proposed 6 s earlier.
-fn create_show_after_late_commit() -> Show {
-    let mut show = Show::new(BOUNDED, STATED);
-    assert!(show.change_manifest([json!({"op": "start_break"})]));
-    show.run_for(1_000);
-    show.cluster.stop_director();
-    let operations = serde_json::from_value(json!([{"op": "end_break"}])).unwrap();
-    let request = show.cluster.create_request();
-    let action = Action::ChangeManifest { request, operations, expected_version: None };
-    let command = Command::new(show.cluster.get_timestamp(), action);
-    show.run_for(6_000);
-    show.cluster.state.apply_command(&command).0.unwrap();
-    show.cluster.start_director();
-    show.run_for(200);
-    show
-}
-
-#[test]
-#[should_panic(expected = "the break airs at a restarted subscriber")]
-fn known_issue_both_ends_restart_after_a_late_commit_and_air_the_end_of_a_break() {
-    let mut show = create_show_after_late_commit();
-    show.cluster.restart_host(0);
-    show.cluster.restart_host(1);
-    show.ignores_own_output = true;
-    show.leak_message = "the break airs at a restarted subscriber";
-    show.run_for(4_000);
-}
-
-#[test]
-#[should_panic(expected = "the break airs in the publisher's own output")]
-fn known_issue_a_publisher_that_restarts_after_a_late_commit_airs_the_end_of_its_break() {
-    let mut show = create_show_after_late_commit();
-    show.cluster.restart_host(0);
-    show.leak_message = "the break airs in the publisher's own output";
-    show.run_for(4_000);
-}
-
-#[test]
-#[should_panic(expected = "the break airs after the clock step and the restart")]
-fn known_issue_a_publisher_that_restarts_after_a_clock_step_airs_the_end_of_a_break() {
-    let mut show = Show::new(BOUNDED, STATED);
-    assert!(show.change_manifest([json!({"op": "start_break"})]));
-    show.run_for(4_000);
-    assert!(show.change_manifest([json!({"op": "end_break"})]));
-    show.run_for(100);
-    show.cluster.clock_step_us = 10_000_000;
-    show.cluster.restart_host(0);
-    show.leak_message = "the break airs after the clock step and the restart";
-    show.run_for(4_000);
-}
-
 #[test]
 #[should_panic(expected = "the break airs at the hosts that missed it")]
 fn known_issue_a_break_airs_if_publisher_and_reader_both_missed_it() {

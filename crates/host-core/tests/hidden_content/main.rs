@@ -2,6 +2,7 @@
 
 mod cluster;
 mod known_issues;
+mod restarts;
 mod show;
 
 use rand::seq::IndexedRandom;
@@ -60,6 +61,17 @@ fn replace_publisher(show: &mut Show) {
     show.encoders[SCREEN].input = STATED;
     show.cluster.invite_host(0);
     show.cluster.restart_host(0);
+}
+
+/// Stops the director, and applies an `end_break` 6 s after its proposal.
+fn commit_end_break_late(show: &mut Show) {
+    show.cluster.stop_director();
+    let operations = serde_json::from_value(json!([{"op": "end_break"}])).unwrap();
+    let request = show.cluster.create_request();
+    let action = Action::ChangeManifest { request, operations, expected_version: None };
+    let command = Command::new(show.cluster.get_timestamp(), action);
+    show.run_for(6_000);
+    show.cluster.state.apply_command(&command).0.unwrap();
 }
 
 fn write_backup(show: &Show) -> (DirectorState, [&'static str; 3]) {
@@ -234,13 +246,7 @@ fn a_break_ends_when_its_change_is_saved_and_not_when_it_was_proposed() {
         let mut show = Show::new(BOUNDED, STATED);
         show.change_manifest([json!({"op": "start_break"})]);
         show.run_for(1_000);
-        show.cluster.stop_director();
-        let operations = serde_json::from_value(json!([{"op": "end_break"}])).unwrap();
-        let request = show.cluster.create_request();
-        let action = Action::ChangeManifest { request, operations, expected_version: None };
-        let command = Command::new(show.cluster.get_timestamp(), action);
-        show.run_for(6_000);
-        show.cluster.state.apply_command(&command).0.unwrap();
+        commit_end_break_late(&mut show);
         if is_snapshot {
             show.cluster.state = decode(&encode_stored(&show.cluster.state)).unwrap();
         }

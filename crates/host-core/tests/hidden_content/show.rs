@@ -64,8 +64,6 @@ pub struct Show {
     pub log: Vec<String>,
     /// Starts the failure message for a hidden frame that airs.
     pub leak_message: &'static str,
-    /// Whether only the subscribers' frames are checked.
-    pub ignores_own_output: bool,
 }
 
 impl Show {
@@ -85,13 +83,8 @@ impl Show {
             aired_counts: [0; _],
         });
         let log = vec![format!("voice={voice:?} camera={camera:?}")];
-        let mut show = Self {
-            cluster: Cluster::new(),
-            encoders,
-            log,
-            leak_message: "hidden content airs",
-            ignores_own_output: false,
-        };
+        let mut show =
+            Self { cluster: Cluster::new(), encoders, log, leak_message: "hidden content airs" };
         let additions = [VOICE, CAMERA, SCREEN].map(|encoder| show.list_additions(encoder));
         assert!(show.change_manifest(additions.concat()));
         let layout = json!({"slots": [{"name": "empty"}]});
@@ -206,7 +199,7 @@ impl Show {
         let now = self.cluster.now;
         for index in 0..HOST_COUNT {
             for (frame, reader_version) in std::mem::take(&mut self.cluster.hosts[index].frames) {
-                if frame.payload.is_empty() || index == 0 && self.ignores_own_output {
+                if frame.payload.is_empty() {
                     continue;
                 }
                 let (capture, publisher_version): (Capture, u64) =
