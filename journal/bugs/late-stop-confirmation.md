@@ -9,3 +9,7 @@
 **Test.** `a_delayed_stop_confirmation_does_not_cover_a_later_replacement` reproduces the wrong verdict without the revision.
 
 **Limit.** A client of the API that omits `revision` makes its statement for the time at which it is saved. The directors cannot tell its retry from a first attempt.
+
+**Two other suspected wrong verdicts** were examined with it. Two replaced processes that deliver to each other stay exposed, in either order
+(`a_replacement_does_not_confirm_a_fence_for_the_process_that_it_replaced`). The single frame after an unsubscription, seen once on 2b5d9f4, has not recurred
+in 38 seeds of an independent checker. Its cause is unknown.

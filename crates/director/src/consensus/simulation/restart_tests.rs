@@ -56,6 +56,19 @@ fn a_replica_restarts_beside_a_dead_one_without_an_operator() {
     }
 }
 
+/// No lease exists yet. See `journal/witness-lease.md`.
+#[test]
+#[should_panic(expected = "saved nothing within 5 s")]
+fn known_issue_a_replica_that_stops_together_with_another_waits_for_it() {
+    check_sampled_scenario(3, async |cluster| {
+        let [dead, restarted, _] = list_from_leader(cluster);
+        cluster.crash_replica(dead);
+        cluster.crash_replica(restarted);
+        cluster.start_replica(restarted);
+        assert_write_succeeds(cluster, restarted, 5).await;
+    });
+}
+
 #[test]
 fn a_rolled_back_replica_restarts_beside_a_silent_one_and_loses_no_write() {
     check_sampled_scenario(3, async |cluster| {
