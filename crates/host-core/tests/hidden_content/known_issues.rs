@@ -66,3 +66,27 @@ fn known_issue_a_break_airs_if_publisher_and_reader_both_missed_it() {
     let aired_counts = show.count_aired_frames(VOICE);
     assert_eq!(aired_counts, [0; _], "the break airs at the hosts that missed it");
 }
+
+#[test]
+#[should_panic(expected = "a blanked picture airs after a late clear")]
+fn known_issue_an_encoder_that_stalls_after_a_late_clear_airs_blanked_pictures() {
+    for (commit_delay_ms, leak_message) in
+        [(0, "the commit was on time"), (6_000, "a blanked picture airs after a late clear")]
+    {
+        let mut show = create_blanked_show(Input { delay_ms: 2_000, ..BOUNDED });
+        let operation = EditOperation::Clear { edit_id: show.list_uncleared_edits(CAMERA)[0].id };
+        let (request, track) = (show.cluster.create_request(), show.get_track_name(CAMERA));
+        let target = EditTarget::NextFrame;
+        let action =
+            Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us: 0 };
+        let command = Command::new(show.cluster.get_timestamp(), action);
+        show.cluster.stop_director();
+        show.run_for(commit_delay_ms);
+        show.cluster.state.apply_command(&command).0.unwrap();
+        show.cluster.start_director();
+        show.run_for(300);
+        show.encoders[CAMERA].input = Input { delay_ms: 4_500, lateness_ms: 2_500, ..BOUNDED };
+        show.leak_message = leak_message;
+        show.run_for(6_000);
+    }
+}
