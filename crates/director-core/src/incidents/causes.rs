@@ -39,7 +39,8 @@ impl<'a> FaultIndex<'a> {
     /// Returns false for a wait for the first frame, unless an encoder had stopped. Sources that have
     /// not started yet are normal before a show.
     pub fn is_incident(&self, record: &IncidentRecord) -> bool {
-        !record.incident.is_initial || self.find_cause(record).0 == FreezeCause::EncoderStopped
+        !record.incident.is_initial
+            || self.list_causes(record).any(|(cause, _)| cause == FreezeCause::EncoderStopped)
     }
 
     /// Lists the suppliers that only `subscriber` lost from `start` to `end`.
@@ -60,8 +61,16 @@ impl<'a> FaultIndex<'a> {
         suppliers
     }
 
-    /// Returns the cause with the host at fault. A cause precedes those that it can bring about.
+    /// Returns the cause with the host at fault.
     pub fn find_cause<'b>(&self, record: &'b IncidentRecord) -> (FreezeCause, Option<&'b str>) {
+        self.list_causes(record).next().expect("the last cause always applies")
+    }
+
+    /// A cause precedes those that it can bring about.
+    fn list_causes<'b>(
+        &self,
+        record: &'b IncidentRecord,
+    ) -> impl Iterator<Item = (FreezeCause, Option<&'b str>)> + use<'b> {
         let (freeze, subscriber) = (&record.incident, record.host.as_str());
         let start = SessionTimestamp(freeze.started_at.0.saturating_sub(EFFECT_DELAY_US));
         let end = SessionTimestamp(freeze.started_at.0.saturating_add(DETECTION_DELAY_US));
@@ -107,6 +116,6 @@ impl<'a> FaultIndex<'a> {
             true => FreezeCause::PacketLoss,
             false => FreezeCause::Unknown,
         };
-        candidates.into_iter().find(|(_, host)| host.is_some()).unwrap_or((other_cause, None))
+        candidates.into_iter().filter(|(_, host)| host.is_some()).chain([(other_cause, None)])
     }
 }

@@ -355,3 +355,13 @@ fn the_reports_of_40_hosts_take_one_entry_and_a_new_leader_saves_them_once() {
         [DirectorMessage::IncidentsSaved { through: 1 }]
     );
 }
+
+#[test]
+fn a_stopped_encoder_freezes_a_subscriber_that_has_a_fault_of_its_own() {
+    let mut replica = start_session(3);
+    save_incident(&mut replica, 0, create_incident(IncidentKind::EncoderStopped));
+    save_incident(&mut replica, 2, create_incident(IncidentKind::HostStalled));
+    let wait = Incident { is_initial: true, ended_at: None, ..create_freeze() };
+    save_incident(&mut replica, 2, wait);
+    assert_eq!(get_health(&replica), (HealthLevel::Critical, vec!["Frozen: h2".into()]));
+}
