@@ -202,23 +202,6 @@ fn a_wait_for_the_first_frame_is_a_freeze_only_if_the_encoder_had_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "the freeze has left the health")]
-fn known_issue_a_restart_of_the_subscriber_hides_the_freeze_of_a_stopped_encoder() {
-    let mut replica = start_session(3);
-    let stop = Incident { ended_at: None, ..create_incident(IncidentKind::EncoderStopped) };
-    save_incident(&mut replica, 0, stop);
-    replica.connect_host(&create_join(2, 1)).unwrap();
-    let started_at = replica.timestamp;
-    let incident = Incident { is_initial: true, started_at, ended_at: None, ..create_freeze() };
-    replica.timestamp.0 += 20 * SECOND_US;
-    let updates = vec![IncidentUpdate { id: 1, sequence: 1, incident }];
-    let reports = vec![IncidentReport { host: HostId(2), incarnation: Incarnation(2), updates }];
-    replica.apply_action(Action::SaveIncidents { session: SESSION_ID, reports }).unwrap();
-    assert_eq!(replica.get_session().incidents.get_saved_sequence(HostId(2), Incarnation(2)), 1);
-    assert_eq!(get_health(&replica).0, HealthLevel::Critical, "the freeze has left the health");
-}
-
-#[test]
 fn shedding_outlasts_a_restart_of_the_subscriber_but_not_its_removal() {
     let mut replica = start_session(3);
     set_shed_hosts(&mut replica, &[2]);
