@@ -144,6 +144,20 @@ fn a_slow_encoder_clock_cuts_no_hole_in_continuous_sound() {
     assert!(recorded.eq(payloads.iter().cloned().cycle().take(source.frame_count)));
 }
 
+#[test]
+fn the_decay_of_a_sound_directly_follows_it_despite_a_surplus_of_samples() {
+    require_program!("ffmpeg");
+    let payloads = encode_noise("libopus");
+    let mut source = Source::new(MpegTsOutput::create_recording(TrackKind::Audio));
+    source.send_passage(&payloads, Passage::Drift(-10), 3_000);
+    let last_index = source.frame_count - 1;
+    source.send_passage(&payloads, Passage::Mute, 1_000);
+    let frames = demux_frames(&source.stream);
+    let interval_us =
+        frames[last_index + 1].presentation_time_us - frames[last_index].presentation_time_us;
+    assert!(interval_us <= 20_100, "interval_us={interval_us}");
+}
+
 /// Returns the level of each frame of `stream`, with its time in milliseconds.
 fn list_levels_db(stream: &[u8]) -> Vec<(i64, f32)> {
     let frames = demux_frames(stream);

@@ -293,7 +293,13 @@ impl AudioWriter {
                 self.discard_converter();
                 continue;
             }
-            let timestamp_us = clock.end_us.max(clock.get_position_us()).min(latest_us);
+            // A decoder plays the decay of a sound in the first silent frame, so no gap precedes it.
+            let timestamp_us = if self.is_filling {
+                clock.end_us.max(clock.get_position_us())
+            } else {
+                clock.end_us
+            };
+            let timestamp_us = timestamp_us.min(latest_us);
             let (codec, payload) = (filler.codec, filler.take_frame());
             let duration_ns =
                 parse_audio_duration_ns(&payload).unwrap_or(filler.interval_us * 1000);
