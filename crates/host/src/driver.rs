@@ -21,6 +21,7 @@ use trackmesh_support::stun::is_stun_datagram;
 
 use crate::backlog::StallDetector;
 use crate::batching::{BATCH_INTERVAL, BatchSchedule};
+use crate::busy_time::BusyTimer;
 use crate::clock::Clock;
 use crate::director_link::{DirectorLink, LinkEvent};
 use crate::exit_record::ExitRecord;
@@ -179,7 +180,7 @@ impl Driver {
                 () = self.socket.wait_readable() => Input::DatagramOrTimeout,
                 () = &mut timer => Input::DatagramOrTimeout,
             };
-            let woken_at = self.clock.now();
+            let (woken_at, busy_timer) = (self.clock.now(), BusyTimer::start());
             self.receive_datagrams();
             self.handle_input(input, wake_time);
             exit_record.has_joined |= self.state.manifest.is_some();
@@ -188,10 +189,8 @@ impl Driver {
                 return exit;
             }
             let is_long = self.clock.now() - woken_at > MAX_UNINTERRUPTED_TIME;
-            if is_long && self.socket.is_shared() {
-                tokio::task::yield_now().await;
-            }
-            self.state.core.record_busy_time(self.clock.now() - woken_at);
+            let busy_time = busy_timer.finish(is_long && self.socket.is_shared()).await;
+            self.state.core.record_busy_time(busy_time);
         }
     }
 

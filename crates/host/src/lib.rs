@@ -6,6 +6,7 @@
 pub mod api;
 mod backlog;
 mod batching;
+mod busy_time;
 mod clock;
 pub mod director_link;
 mod driver;
