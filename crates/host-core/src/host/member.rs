@@ -444,7 +444,7 @@ impl Member {
             links: self.iter_links().collect(),
             inbound_losses: inbound_losses.filter(|(_, loss)| loss.lost_count > 0).collect(),
             tracks_over_bitrate: self.publisher.find_tracks_over_bitrate(now),
-            raised_bitrates_bps: self.publisher.list_raised_bitrates(),
+            raised_bitrates_bps: self.publisher.list_raised_bitrates(now),
             crop_percents: self.publisher.list_crop_percents(now),
             encoders,
             stage_errors: self.publisher.list_stage_errors(now),

@@ -1,5 +1,6 @@
 //! Compares an encoder's output with its declared and planned bitrates.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use trackmesh_protocol::time::MonotonicTime;
@@ -16,8 +17,8 @@ const MIN_MEASURED_INTERVAL: Duration = Duration::from_millis(900);
 const MEAN_DURATION: Duration = Duration::from_secs(3);
 /// A raised bitrate is a multiple of this fraction of the declared one. Each change is a new route.
 const RAISE_STEP_DIVISOR: u64 = 8;
-/// How long a raised bitrate outlasts the last mean that needed it.
-const RAISE_HOLD_DURATION: Duration = Duration::from_secs(30);
+/// How long a raised bitrate outlasts the last mean that needed it. That is two of the longest means.
+const RAISE_HOLD_DURATION: Duration = Duration::from_secs(12);
 
 /// The bitrate to plan for an encoder whose mean output exceeds the declared one.
 ///
@@ -26,19 +27,26 @@ const RAISE_HOLD_DURATION: Duration = Duration::from_secs(30);
 pub(super) struct RaisedBitrate {
     /// The start of the current mean, and the bytes since then.
     window: Option<(MonotonicTime, usize)>,
-    /// The bitrate, and when a mean last needed it.
-    raise: Option<(u64, MonotonicTime)>,
+    /// The duration and the bytes of the previous mean.
+    previous_window: (Duration, usize),
+    /// The bitrate that each recent mean above the tolerance needed, and the end of that mean.
+    needed_bitrates: VecDeque<(u64, MonotonicTime)>,
 }
 
 impl RaisedBitrate {
+    /// `is_requested` holds while a subscriber waits for a keyframe. That one does not count, because
+    /// one subscriber's loss would raise the bitrate for all.
     pub fn record_frame(
         &mut self,
         now: MonotonicTime,
         byte_count: usize,
         declared_bps: u64,
         is_keyframe: bool,
+        is_requested: bool,
     ) {
-        self.raise.take_if(|(raised_bps, _)| *raised_bps <= declared_bps);
+        let byte_count = if is_keyframe && is_requested { 0 } else { byte_count };
+        self.needed_bitrates
+            .retain(|&(bps, time)| bps > declared_bps && now - time <= RAISE_HOLD_DURATION);
         let (started_at, window_bytes) = *self.window.get_or_insert((now, 0));
         let elapsed = now - started_at;
         if elapsed < MEAN_DURATION * if is_keyframe { 1 } else { 2 } {
@@ -46,21 +54,25 @@ impl RaisedBitrate {
             return;
         }
         self.window = Some((now, byte_count));
+        let (previous_duration, previous_bytes) =
+            std::mem::replace(&mut self.previous_window, (elapsed, window_bytes));
         let mean_bps = window_bytes as f64 * 8.0 / elapsed.as_secs_f64();
-        let needed_bps =
-            (mean_bps as u64).next_multiple_of((declared_bps / RAISE_STEP_DIVISOR).max(1));
-        self.raise.take_if(|(_, needed_at)| now - *needed_at > RAISE_HOLD_DURATION);
-        if mean_bps > self.get_bitrate_bps().unwrap_or(declared_bps) as f64 * RATE_TOLERANCE {
-            self.raise = Some((needed_bps, now));
-        } else if let Some((raised_bps, needed_at)) = &mut self.raise
-            && needed_bps >= *raised_bps
-        {
-            *needed_at = now;
+        // A pause moves time from one mean to the previous one, but adds no bytes to the two.
+        let joint_bps = (previous_bytes + window_bytes) as f64 * 8.0
+            / (previous_duration + elapsed).as_secs_f64();
+        let is_above = |bitrate_bps| mean_bps.min(joint_bps) > bitrate_bps as f64 * RATE_TOLERANCE;
+        if is_above(declared_bps) {
+            let needed_bps =
+                (mean_bps as u64).next_multiple_of((declared_bps / RAISE_STEP_DIVISOR).max(1));
+            let limit_bps = self.get_bitrate_bps(now).filter(|raised_bps| !is_above(*raised_bps));
+            self.needed_bitrates.push_back((needed_bps.min(limit_bps.unwrap_or(u64::MAX)), now));
         }
     }
 
-    pub fn get_bitrate_bps(&self) -> Option<u64> {
-        self.raise.map(|(bitrate_bps, _)| bitrate_bps)
+    /// A raise also expires without frames, which the stage does not encode for a shed rendition.
+    pub fn get_bitrate_bps(&self, now: MonotonicTime) -> Option<u64> {
+        let recent = self.needed_bitrates.iter().filter(|it| now - it.1 <= RAISE_HOLD_DURATION);
+        recent.map(|(bitrate_bps, _)| *bitrate_bps).max()
     }
 }
 
@@ -134,7 +146,7 @@ impl BitrateMeter {
 
     /// Returns whether the encoder has recently exceeded the declared bitrate.
     pub fn is_exceeded(&self, now: MonotonicTime) -> bool {
-        now - self.last_excess_at < REPORT_DURATION || self.raised.raise.is_some()
+        now - self.last_excess_at < REPORT_DURATION || self.raised.get_bitrate_bps(now).is_some()
     }
 }
 
@@ -155,56 +167,74 @@ mod tests {
 
     #[test]
     fn a_raised_bitrate_is_quantized_and_falls_only_after_the_hold_duration() {
-        let (mut raised, mut time_us) = (RaisedBitrate::default(), 0);
+        let (mut raised, mut first_index) = (RaisedBitrate::default(), 0);
         for (duration_s, actual_bps, expected_bps) in [
             (20, 1_730_000, None),
             (8, 2_100_000, Some(2_200_000)),
             (60, 2_300_000, Some(2_200_000)),
-            (28, 0, Some(2_200_000)),
-            (12, 1_900_000, Some(2_000_000)),
-            (40, 1_600_000, None),
+            (12, 1_900_000, Some(2_200_000)),
+            (4, 1_900_000, Some(2_000_000)),
+            (8, 0, Some(2_000_000)),
+            (8, 1_600_000, None),
         ] {
-            for index in 0..duration_s * 25 {
-                let byte_count = actual_bps / 8 / 25;
-                raised.record_frame(MonotonicTime(time_us), byte_count, 1_600_000, index % 50 == 0);
-                time_us += 40_000;
-            }
-            assert_eq!(raised.get_bitrate_bps(), expected_bps, "actual_bps={actual_bps}");
+            let indices = first_index..first_index + duration_s * 25;
+            first_index = indices.end;
+            assert_eq!(record_frames(&mut raised, indices, actual_bps, 0), expected_bps);
         }
     }
 
     /// Records the frames `indices` of an encoder that declares 1.6 Mbps, at 25 frames a second
-    /// with a keyframe every 2 s. None arrives before `resumes_at_us`.
+    /// with a keyframe every 2 s. None arrives before `resumes_at_us`. Returns the raised bitrate.
     fn record_frames(
         raised: &mut RaisedBitrate,
         indices: std::ops::Range<i64>,
         actual_bps: usize,
         resumes_at_us: i64,
-    ) {
+    ) -> Option<u64> {
+        let mut now = MonotonicTime(0);
         for index in indices {
-            let now = MonotonicTime((index * 40_000).max(resumes_at_us));
-            raised.record_frame(now, actual_bps / 8 / 25, 1_600_000, index % 50 == 0);
+            now = MonotonicTime((index * 40_000).max(resumes_at_us));
+            raised.record_frame(now, actual_bps / 8 / 25, 1_600_000, index % 50 == 0, false);
+        }
+        raised.get_bitrate_bps(now)
+    }
+
+    #[test]
+    fn no_pause_raises_the_planned_bitrate() {
+        for pause_ms in [350, 1000, 2500, 7000] {
+            for paused_index in 100..200 {
+                let (mut raised, actual_bps) = (RaisedBitrate::default(), 1_680_000);
+                record_frames(&mut raised, 0..paused_index, actual_bps, 0);
+                let resumes_at_us = paused_index * 40_000 + pause_ms * 1000;
+                for index in paused_index..700 {
+                    let raised_bps =
+                        record_frames(&mut raised, index..index + 1, actual_bps, resumes_at_us);
+                    assert_eq!(raised_bps, None, "pause_ms={pause_ms} paused_index={paused_index}");
+                }
+            }
         }
     }
 
     #[test]
-    #[should_panic(expected = "a pause of 350 ms raises the bitrate")]
-    fn known_issue_a_short_pause_across_a_keyframe_raises_the_planned_bitrate() {
-        let (mut raised, actual_bps) = (RaisedBitrate::default(), 1_648_000);
-        record_frames(&mut raised, 0..200, actual_bps, 0);
-        assert_eq!(raised.get_bitrate_bps(), None);
-        record_frames(&mut raised, 200..350, actual_bps, 8_350_000);
-        assert_eq!(raised.get_bitrate_bps(), None, "a pause of 350 ms raises the bitrate");
+    fn neither_a_tolerated_overshoot_nor_a_lack_of_frames_keeps_a_raised_bitrate() {
+        let mut raised = RaisedBitrate::default();
+        assert!(record_frames(&mut raised, 0..201, 1_780_000, 0).is_some());
+        assert_eq!(raised.get_bitrate_bps(MonotonicTime(20_100_000)), None);
+        assert_eq!(record_frames(&mut raised, 201..505, 1_632_000, 0), None);
     }
 
     #[test]
-    #[should_panic(expected = "an encoder at 102% keeps the raise for 120 s")]
-    fn known_issue_a_tolerated_overshoot_keeps_a_raised_bitrate_forever() {
-        let mut raised = RaisedBitrate::default();
-        record_frames(&mut raised, 0..200, 1_780_000, 0);
-        assert!(raised.get_bitrate_bps().is_some());
-        record_frames(&mut raised, 200..3200, 1_632_000, 0);
-        assert_eq!(raised.get_bitrate_bps(), None, "an encoder at 102% keeps the raise for 120 s");
+    fn only_the_keyframes_that_nobody_requested_raise_the_planned_bitrate() {
+        for (is_requested, expected_bps) in [(true, None), (false, Some(2_200_000))] {
+            let (mut raised, mut now) = (RaisedBitrate::default(), MonotonicTime(0));
+            for index in 0..200 {
+                let is_keyframe = index % 25 == 0;
+                now += Duration::from_millis(40);
+                let byte_count = if is_keyframe { 64_000 } else { 8000 };
+                raised.record_frame(now, byte_count, 1_600_000, is_keyframe, is_requested);
+            }
+            assert_eq!(raised.get_bitrate_bps(now), expected_bps);
+        }
     }
 
     #[test]

@@ -35,7 +35,7 @@ impl PublishedTrack {
         result: StageResult,
     ) {
         let Some(stream) = self.streams.get_mut(input) else { return };
-        if !stream.stage.finish_job(timestamp, result.as_ref().err()) {
+        if !stream.stage.finish_job(now, timestamp, result.as_ref().err()) {
             return;
         }
         let (restart_timestamp, outputs) =

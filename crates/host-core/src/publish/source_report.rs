@@ -33,17 +33,18 @@ impl PublishedTrack {
         let declared_bps = self.get_bitrate_bps(index);
         let stream = &mut self.streams[index];
         let route_bps = stream.routes.current.as_ref().map_or(0, |route| route.bitrate_bps);
-        stream.meter.raised.record_frame(now, byte_count, declared_bps, is_keyframe);
-        let planned_bps = stream.meter.raised.get_bitrate_bps().map_or(0, |it| it.min(route_bps));
+        let (raised, is_requested) = (&mut stream.meter.raised, stream.is_keyframe_pending);
+        raised.record_frame(now, byte_count, declared_bps, is_keyframe, is_requested);
+        let planned_bps = raised.get_bitrate_bps(now).map_or(0, |it| it.min(route_bps));
         stream.meter.record_frame(now, byte_count, planned_bps.max(declared_bps), is_keyframe)
     }
 }
 
 impl Publisher {
-    pub fn list_raised_bitrates(&self) -> BTreeMap<StreamId, u64> {
+    pub fn list_raised_bitrates(&self, now: MonotonicTime) -> BTreeMap<StreamId, u64> {
         let bitrates = self.tracks.iter().flat_map(|(&track, state)| {
             state.streams.iter().zip(0..).filter_map(move |(stream, rendition)| {
-                Some((StreamId { track, rendition }, stream.meter.raised.get_bitrate_bps()?))
+                Some((StreamId { track, rendition }, stream.meter.raised.get_bitrate_bps(now)?))
             })
         });
         bitrates.collect()

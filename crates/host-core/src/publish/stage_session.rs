@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+use super::backoff::Restriction;
+
 /// The most jobs of one stream that await a result. It holds the backlog of a paused host.
 pub const MAX_STAGE_JOBS: usize = 512;
 /// Further behind than this, the stage only decodes, because its pictures would be too late.
@@ -14,11 +16,11 @@ const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time from a start that failed to the next one.
 const RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// The wait for a requested restart doubles with each failure, up to this many times.
-const MAX_RESTART_DOUBLINGS: u32 = 6;
-/// A second overload within this time halves the outputs' size. This long without one doubles it.
-const OVERLOAD_INTERVAL: Duration = Duration::from_secs(10);
+const MAX_RESTART_DOUBLINGS: u32 = 4;
+/// After an overload, the outputs' size doubles at this interval until it is full.
+const SIZE_STEP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SIZE_DIVISOR: u32 = 4;
-/// An overload that lasts this long withdraws the stage's renditions for `OVERLOAD_INTERVAL`.
+/// An overload that lasts this long withdraws the stage's renditions.
 const MAX_OVERLOAD_TIME: Duration = Duration::from_secs(3);
 
 /// Why the media stage cannot encode a frame.
@@ -39,6 +41,20 @@ struct PendingJob {
     is_idr: bool,
     is_recovery_point: bool,
     submitted_at: MonotonicTime,
+    /// The longest time between two results since `submitted_at`.
+    longest_wait: Duration,
+}
+
+impl PendingJob {
+    fn compute_longest_wait(
+        &self,
+        now: MonotonicTime,
+        last_result_at: Option<MonotonicTime>,
+    ) -> Duration {
+        let waiting_since =
+            last_result_at.map_or(self.submitted_at, |it| it.max(self.submitted_at));
+        self.longest_wait.max(now - waiting_since)
+    }
 }
 
 #[derive(Default)]
@@ -64,9 +80,12 @@ pub(super) struct StageSession {
     flushed_through: Option<SessionTimestamp>,
     started_at: Option<MonotonicTime>,
     overloaded_since: Option<MonotonicTime>,
-    unavailable_until: Option<MonotonicTime>,
-    /// The time of the latest overload, or of the latest increase of the size.
-    size_reviewed_at: Option<MonotonicTime>,
+    last_result_at: Option<MonotonicTime>,
+    /// Whether the current overload has shown a lack of CPU time.
+    lacks_cpu_time: bool,
+    withdrawal: Restriction,
+    size_limit: Restriction,
+    size_increased_at: Option<MonotonicTime>,
     size_halving_count: u32,
     /// When a frame was last refused. Late frames come in a burst, which shows no lack of CPU time.
     pub refused_frame_at: Option<MonotonicTime>,
@@ -105,6 +124,7 @@ impl StageSession {
                 is_idr,
                 is_recovery_point,
                 submitted_at: now,
+                longest_wait: Duration::ZERO,
             });
         }
         self.is_decoding
@@ -122,6 +142,7 @@ impl StageSession {
                 is_idr,
                 is_recovery_point,
                 submitted_at: now,
+                longest_wait: Duration::ZERO,
             });
         }
         is_needed
@@ -134,25 +155,31 @@ impl StageSession {
     }
 
     fn review_load(&mut self, now: MonotonicTime) {
-        let is_overloaded =
-            self.jobs.front().is_some_and(|job| now - job.submitted_at > MAX_ENCODING_BACKLOG);
-        let previous_start = self.overloaded_since.take();
-        let is_recent = self.size_reviewed_at.is_some_and(|time| now - time < OVERLOAD_INTERVAL);
-        if is_overloaded {
-            if now - *self.overloaded_since.insert(previous_start.unwrap_or(now))
-                > MAX_OVERLOAD_TIME
+        let late_job = self.jobs.front().filter(|it| now - it.submitted_at > MAX_ENCODING_BACKLOG);
+        let Some(job) = late_job else {
+            (self.overloaded_since, self.lacks_cpu_time) = (None, false);
+            if self.size_halving_count > 0
+                && !self.size_limit.is_active(now)
+                && self.size_increased_at.is_none_or(|time| now - time >= SIZE_STEP_INTERVAL)
             {
-                self.unavailable_until = Some(now + OVERLOAD_INTERVAL);
+                self.size_halving_count -= 1;
+                self.size_increased_at = Some(now);
             }
-            let is_catching_up =
-                self.refused_frame_at.is_some_and(|time| now - time < MAX_OVERLOAD_TIME);
-            let is_repeated = is_recent && previous_start.is_none() && !is_catching_up;
+            return;
+        };
+        if now - *self.overloaded_since.get_or_insert(now) > MAX_OVERLOAD_TIME {
+            self.withdrawal.record_evidence(now);
+        }
+        // Smaller pictures would not have shortened one long wait, which is a stall.
+        let busy_time = now - job.submitted_at - job.compute_longest_wait(now, self.last_result_at);
+        let is_catching_up =
+            self.refused_frame_at.is_some_and(|time| now - time < MAX_OVERLOAD_TIME);
+        if busy_time > MAX_ENCODING_BACKLOG / 2 && !is_catching_up {
+            let is_repeated = !std::mem::replace(&mut self.lacks_cpu_time, true)
+                && self.size_limit.is_recent(now);
             self.size_halving_count +=
                 u32::from(is_repeated && self.get_size_divisor() < MAX_SIZE_DIVISOR);
-            self.size_reviewed_at = Some(now);
-        } else if !is_recent && self.size_halving_count > 0 {
-            self.size_halving_count -= 1;
-            self.size_reviewed_at = Some(now);
+            self.size_limit.record_evidence(now);
         }
     }
 
@@ -165,7 +192,7 @@ impl StageSession {
 
     /// Returns why the planner may not rely on the stage's renditions.
     pub fn find_outage(&self, now: MonotonicTime) -> Option<StageError> {
-        let overload = (self.unavailable_until >= Some(now)).then_some(StageError::Overloaded);
+        let overload = self.withdrawal.is_active(now).then_some(StageError::Overloaded);
         self.persistent_failure.clone().map(StageError::Failed).or(overload)
     }
 
@@ -189,12 +216,21 @@ impl StageSession {
     }
 
     /// Returns false unless a job with `timestamp` awaits its result.
-    pub fn finish_job(&mut self, timestamp: SessionTimestamp, error: Option<&String>) -> bool {
+    pub fn finish_job(
+        &mut self,
+        now: MonotonicTime,
+        timestamp: SessionTimestamp,
+        error: Option<&String>,
+    ) -> bool {
         let Some(index) = self.jobs.iter().position(|job| job.timestamp == timestamp) else {
             return false;
         };
         let PendingJob { is_idr, is_recovery_point, .. } = self.jobs[index];
         self.jobs.drain(..=index);
+        let last_result_at = self.last_result_at.replace(now);
+        for job in &mut self.jobs {
+            job.longest_wait = job.compute_longest_wait(now, last_result_at);
+        }
         let starts_group = is_idr || is_recovery_point && error.is_none();
         if starts_group && self.failure.take().is_none() {
             self.failed_group_count = 0;

@@ -81,6 +81,8 @@ pub struct Show {
     stages: BTreeMap<StreamId, StageModel>,
     jobs: VecDeque<(StreamId, StageJob)>,
     pub is_stage_hung: bool,
+    /// Whether each job takes three frame intervals.
+    pub is_stage_slow: bool,
     is_format_supported: bool,
     pub last_job: Option<StageJob>,
     errors: Vec<PublishError>,
@@ -117,6 +119,7 @@ impl Show {
             stages: BTreeMap::new(),
             jobs: VecDeque::new(),
             is_stage_hung: false,
+            is_stage_slow: false,
             is_format_supported: true,
             last_job: None,
             errors: Vec::new(),
@@ -177,7 +180,12 @@ impl Show {
             let HostEvent::StageJob { input, job } = event else { unreachable!() };
             self.jobs.push_back((input, *job));
         }
-        while let Some((input, job)) = self.jobs.pop_front_if(|_| !self.is_stage_hung) {
+        let job_count = match (self.is_stage_hung, self.is_stage_slow) {
+            (true, _) => 0,
+            (false, true) => usize::from(self.frame_count % 3 == 2),
+            (false, false) => usize::MAX,
+        };
+        for (input, job) in self.jobs.drain(..job_count.min(self.jobs.len())) {
             self.last_job = Some(job.clone());
             let (timestamp, stage) = (job.timestamp, self.stages.entry(input).or_default());
             let result = match self.is_format_supported {
@@ -186,6 +194,11 @@ impl Show {
             };
             host.core.handle_stage_result(self.network.now, input, timestamp, result);
         }
+    }
+
+    /// Returns that of the latest job that the stage has processed.
+    pub fn get_size_divisor(&self) -> u32 {
+        self.last_job.as_ref().unwrap().outputs[0].size_divisor
     }
 
     fn get_index(&self, frame: &DeliveredFrame) -> u64 {
@@ -296,14 +309,45 @@ fn a_masked_track_is_withheld_while_the_stage_has_crashed_or_hangs() {
 #[test]
 fn repeated_overload_reduces_the_size_until_the_stage_keeps_up() {
     let mut show = Show::start(false);
-    for (end, expected_divisor) in [(20, 1), (40, 2), (60, 4), (80, 4), (350, 2), (620, 1)] {
-        show.is_stage_hung = end <= 80;
+    for (end, expected_divisor) in [(20, 1), (40, 2), (60, 4), (80, 4), (90, 4), (100, 2), (125, 1)]
+    {
+        show.is_stage_slow = end <= 80;
         show.publish_until(end - 10);
-        show.is_stage_hung = false;
+        show.is_stage_slow = false;
         show.publish_until(end);
-        assert_eq!(show.last_job.as_ref().unwrap().outputs[0].size_divisor, expected_divisor);
+        assert_eq!(show.get_size_divisor(), expected_divisor, "end={end}");
     }
-    assert_eq!(show.describe_pictures(1, 600).to_lowercase(), "s".repeat(600));
+    assert_eq!(show.describe_pictures(1, 120).to_lowercase(), "s".repeat(120));
+}
+
+#[test]
+fn a_stage_that_lacks_cpu_time_at_the_full_size_tries_it_ever_less_often() {
+    let mut show = Show::start(false);
+    let mut trial_times_s = Vec::new();
+    for end in 1..=1500 {
+        show.publish_until(end);
+        // The latest job has no outputs during an overload.
+        let is_encoding = show.last_job.as_ref().is_some_and(|job| !job.outputs.is_empty());
+        let is_full_size = is_encoding && show.get_size_divisor() == 1;
+        if is_full_size && !show.is_stage_slow {
+            trial_times_s.push(end * INTERVAL_MS / 1000);
+        }
+        show.is_stage_slow = is_full_size;
+    }
+    let intervals_s = Vec::from_iter(trial_times_s.windows(2).map(|it| it[1] - it[0]));
+    assert_eq!(intervals_s, [1, 2, 3, 5, 9, 18, 17]);
+}
+
+#[test]
+fn stalls_of_the_stage_do_not_reduce_the_size() {
+    let mut show = Show::start(false);
+    for stall_frame_count in [8, 8, 25, 8, 25] {
+        show.is_stage_hung = true;
+        show.publish_until(show.frame_count + stall_frame_count);
+        show.is_stage_hung = false;
+        show.publish_until(show.frame_count + 5);
+        assert_eq!(show.get_size_divisor(), 1);
+    }
 }
 
 #[test]
@@ -454,7 +498,7 @@ fn a_stage_that_keeps_failing_or_lagging_offers_no_rendition_and_is_reported() {
         );
         assert_eq!(show.network.hosts[1].frames.len(), 0);
         (show.is_stage_hung, show.is_format_supported) = (false, true);
-        show.publish_until(420);
+        show.publish_until(160);
         assert_eq!(
             [0, 1].map(|it| show.get_encoder_state(it)),
             [const { Some(EncoderState::Sending) }; 2]

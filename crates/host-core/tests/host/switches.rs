@@ -196,11 +196,11 @@ fn a_stage_that_lacks_cpu_time_replaces_no_frame_of_the_source() {
 
 /// Publishes 42 pictures, after which the stage has halved its size.
 fn overload_stage_twice(show: &mut Show) {
-    for (frame_count, is_stage_hung) in [(10, true), (20, false), (30, true), (42, false)] {
-        show.is_stage_hung = is_stage_hung;
+    for (frame_count, is_stage_slow) in [(10, true), (24, false), (34, true), (42, false)] {
+        show.is_stage_slow = is_stage_slow;
         show.publish_until(frame_count);
     }
-    assert_eq!(show.last_job.as_ref().unwrap().outputs[0].size_divisor, 2);
+    assert_eq!(show.get_size_divisor(), 2);
 }
 
 #[test]
