@@ -9,7 +9,7 @@ use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 use crate::PlanInput;
 use crate::budget::compute_budget_bps;
 
-/// Returns the hosts whose budget is less than one copy of each video rendition that a slot needs,
+/// Returns the hosts whose budget is less than one copy of each video rendition that is a target,
 /// or else of the lowest, two copies of their audio, and a second copy of one video stream.
 pub fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
     let mut loads_bps = BTreeMap::<HostId, (u64, u64)>::new();
@@ -20,7 +20,6 @@ pub fn list_weak_publishers(input: &PlanInput) -> BTreeSet<HostId> {
         for &host in track.subscriptions.keys() {
             let target = input.select_target(id, host);
             let index = renditions.iter().position(|(stream, _)| stream.rendition == target);
-            let index = index.filter(|_| target > 0);
             subscriber_counts[index.unwrap_or(renditions.len() - 1)] += 1;
         }
         for ((stream, bitrate_bps), count) in renditions.into_iter().zip(subscriber_counts) {

@@ -112,13 +112,14 @@ impl Draft<'_> {
                 }
             }
         }
+        self.upgrade_track_jointly();
         let margin_bps = std::mem::take(&mut self.margin_bps);
         self.change_all_budgets(margin_bps);
     }
 
     /// Returns the subscribers whose stream index has the `ordering` to that of their target. Those
     /// of one tree are in reverse order, so that few leave before their children.
-    fn collect_served_requests(&self, ordering: Ordering) -> Vec<Request> {
+    pub fn collect_served_requests(&self, ordering: Ordering) -> Vec<Request> {
         let mut requests = Vec::new();
         for (stream, state) in self.streams.iter().enumerate() {
             let renditions = self.find_renditions(state.id.track);

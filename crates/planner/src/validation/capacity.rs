@@ -4,8 +4,10 @@
 //! limit. A repair with a freed copy loses frames, so only a publisher whose budget cannot hold a
 //! reserve may count one.
 
-use trackmesh_protocol::ids::HostId;
-use trackmesh_protocol::plan::{Plan, PlanDelta};
+use std::collections::BTreeSet;
+
+use trackmesh_protocol::ids::{HostId, TrackId};
+use trackmesh_protocol::plan::{Plan, PlanDelta, StreamRoutes};
 
 use super::PlanViolation;
 use super::routes::{find_parent, is_host_up};
@@ -24,8 +26,34 @@ pub fn check_capacity(
 ) -> Result<(), PlanViolation> {
     // A receiver that needs a new parent keeps running even if that takes the parent's reserve.
     // The backups that relied on that reserve remain in their routes until those retire.
-    compare_loads(input, input.plan, next_plan, &|host| sum_adopted_bps(input, delta, host))?;
+    let check_transition = |plan: &Plan| {
+        compare_loads(input, input.plan, plan, &|host| sum_adopted_bps(input, delta, host))
+    };
+    check_transition(next_plan).or_else(|violation| {
+        let mut tracks = BTreeSet::from_iter(delta.routes.iter().map(|route| route.stream.track));
+        // The media stage changes all streams of a track at one frame. Declared renditions may overlap.
+        tracks
+            .retain(|id| input.manifest.tracks.get(id).is_some_and(|it| it.renditions.is_empty()));
+        let fits_switch = |track| {
+            split_at_switch(input.plan, delta, track).iter().all(|it| check_transition(it).is_ok())
+        };
+        if tracks.into_iter().any(fits_switch) { Ok(()) } else { Err(violation) }
+    })?;
     compare_loads(input, &retire_routes(input.plan), &retire_routes(next_plan), &|_| 0)
+}
+
+/// Returns the results of `delta` before and after the publisher of `track` adopts its routes.
+fn split_at_switch(plan: &Plan, delta: &PlanDelta, track: TrackId) -> [Plan; 2] {
+    let (switched, other_routes): (Vec<_>, _) =
+        delta.routes.iter().cloned().partition(|route| route.stream.track == track);
+    let mut before = plan.clone();
+    before.apply_delta(&PlanDelta { routes: other_routes, ..delta.clone() });
+    let mut after = before.clone();
+    for current in switched {
+        let previous = after.streams.remove(&current.stream).map_or(Vec::new(), |it| it.previous);
+        after.streams.insert(current.stream, StreamRoutes { current, previous });
+    }
+    [before, after]
 }
 
 fn compare_loads(

@@ -65,8 +65,8 @@ pub fn assert_capacity_rule(session: &Session) {
     }
 }
 
-/// Returns whether the documented budget of `host` fits each rendition of its tracks that a slot
-/// needs, or else the lowest, a second copy of its audio and a second copy of any one video stream.
+/// Returns whether the documented budget of `host` fits each rendition of its tracks that is a
+/// target, or else the lowest, a second copy of its audio and a second copy of any one video stream.
 fn has_room_for_reserve(session: &Session, host: HostId) -> bool {
     let Session { manifest, plan, measurements, .. } = session;
     let (mut required_bps, mut reserve_bps) = (0, 0);
@@ -75,7 +75,7 @@ fn has_room_for_reserve(session: &Session, host: HostId) -> bool {
         let mut subscriber_counts = BTreeMap::<_, usize>::new();
         for &subscriber in track.subscriptions.keys() {
             let target = select_target_rendition(manifest, measurements, id, subscriber);
-            let needed = renditions.iter().find(|(it, _)| target > 0 && it.rendition == target);
+            let needed = renditions.iter().find(|(it, _)| it.rendition == target);
             *subscriber_counts.entry(*needed.or(renditions.last()).unwrap()).or_default() += 1;
         }
         for ((stream, bitrate_bps), subscriber_count) in subscriber_counts {

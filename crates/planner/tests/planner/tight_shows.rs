@@ -9,6 +9,7 @@ use trackmesh_planner::{PlanInput, plan_without_improvements, preview_plan, vali
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::panic_guard::catch_panic;
+use trackmesh_protocol::plan::DegradationState;
 
 use crate::histories::apply_random_event;
 use crate::model::{OVERLOAD, Parameters, Session, create_slot};
@@ -98,13 +99,56 @@ fn run_show(seed: u64) {
 }
 
 /// `TIGHT_SHOW_SEEDS=START..END` selects other shows.
-#[test]
-fn every_run_ends_with_a_valid_delta() {
+fn select_seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("TIGHT_SHOW_SEEDS").unwrap_or_else(|_| "0..300".into());
     let (start, end) = seeds.split_once("..").unwrap();
-    let failures = (start.parse().unwrap()..end.parse().unwrap())
-        .filter_map(|seed| Some((seed, catch_panic(|| run_show(seed)).err()?)));
+    start.parse().unwrap()..end.parse().unwrap()
+}
+
+#[test]
+fn every_run_ends_with_a_valid_delta() {
+    let failures =
+        select_seeds().filter_map(|seed| Some((seed, catch_panic(|| run_show(seed)).err()?)));
     assert_eq!(Vec::from_iter(failures), []);
+}
+
+/// Returns whether the show serves every target again after dips, or `None` if it did not before.
+fn check_return_after_dips(seed: u64) -> Option<bool> {
+    let is_at_targets = |session: &Session| {
+        session.plan.degradations.iter().all(|entry| entry.state == DegradationState::Unprotected)
+    };
+    let mut session = create_show(seed);
+    session.settle_plan();
+    if !is_at_targets(&session) {
+        return None;
+    }
+    let mut hosts = Vec::from_iter(session.measurements.keys().copied());
+    hosts.shuffle(&mut session.random);
+    hosts.truncate(choose_value(&mut session, &[1, 3, 20]));
+    let percents =
+        choose_value(&mut session, &[&[20, 100][..], &[50, 100], &[10, 30, 60, 80, 100]]);
+    for percent in percents {
+        for &host in &hosts {
+            let measurement = session.get_measurement_mut(host);
+            measurement.uplink_estimate_bps = measurement.uplink_limit_bps / 100 * percent;
+        }
+        session.settle_plan();
+    }
+    Some(is_at_targets(&session))
+}
+
+/// The search for a packing is bounded, and misses that of about 1% of these shows.
+#[test]
+fn nearly_every_show_that_fits_returns_to_its_targets_after_dips() {
+    let results = select_seeds().filter_map(|seed| Some((seed, check_return_after_dips(seed)?)));
+    let (passed, failed): (Vec<_>, Vec<_>) = results.partition(|(_, has_returned)| *has_returned);
+    assert!(failed.len() * 50 < passed.len(), "passed_count={} failed={failed:?}", passed.len());
+}
+
+#[test]
+#[should_panic(expected = "a subscription stays downgraded")]
+fn known_issue_a_packing_of_full_uplinks_is_not_found_again_after_a_dip() {
+    assert_eq!(check_return_after_dips(970), Some(true), "a subscription stays downgraded");
 }
 
 #[test]

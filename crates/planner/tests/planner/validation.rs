@@ -5,6 +5,7 @@ use std::sync::Arc;
 use trackmesh_planner::{HostLoad, PlanViolation, compute_host_loads, validate_delta};
 use trackmesh_protocol::ids::{HostId, RouteId, StreamId, TrackId};
 use trackmesh_protocol::manifest::TrackKind;
+use trackmesh_protocol::measurement::EncoderState;
 use trackmesh_protocol::plan::PlanDelta;
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -246,4 +247,33 @@ fn host_loads_take_the_maximum_over_unretired_routes() {
         reserve_bps: reserve * copy_bps,
     });
     assert_eq!(Vec::from_iter(compute_host_loads(&session.plan).into_values()), expected);
+}
+
+#[test]
+fn only_the_renditions_of_the_stage_replace_each_other_without_an_overlap() {
+    for rendition_bps in [None, Some(2_000_000)] {
+        let parameters = Parameters { rendition_bps, ..create_session().parameters };
+        let mut session = Session::new(Parameters { performer_count: 2, ..parameters }, 0);
+        session.add_subscription(HostId(1), STREAM.track, 0);
+        let streams = [STREAM, StreamId { rendition: 1, ..STREAM }];
+        let measurement = session.get_measurement_mut(HostId(0));
+        measurement.encoders = streams.map(|stream| (stream, EncoderState::Sending)).into();
+        measurement.uplink_estimate_bps = 5_000_000;
+        session.settle_plan();
+        session.get_measurement_mut(HostId(0)).uplink_estimate_bps = 12_000_000;
+        let mut delta = create_delta(&session, &[(0, None)]);
+        let mut ended = Route::clone(&session.plan.streams[&streams[1]].current);
+        ended.id = RouteId(delta.routes[0].id.0 + 1);
+        ended.nodes.truncate(1);
+        delta.routes.push(Arc::new(ended));
+        delta.degradations = Some(Vec::new());
+        match rendition_bps {
+            None => assert_eq!(validate_delta(&session.get_input(), &delta), Ok(())),
+            Some(_) => {
+                assert_rejected!(session, delta, PlanViolation::CapacityExceeded { .. });
+            }
+        }
+        session.get_measurement_mut(HostId(0)).uplink_estimate_bps = 10_000_000;
+        assert_rejected!(session, delta, PlanViolation::CapacityExceeded { .. });
+    }
 }
