@@ -22,6 +22,7 @@ mod publish;
 mod reader_cursor;
 mod relay;
 mod segment;
+mod signaling_budget;
 mod status;
 
 pub use control::ReconnectPolicy;

@@ -39,6 +39,7 @@ mod timer_table;
 mod types;
 mod uplink;
 
+pub use crate::pacer::compute_send_time;
 pub use connection::{CONGESTED_QUEUE_DELAY, CONGESTION_MEMORY};
 pub use endpoint::Endpoint;
 pub use frame::{MAX_CONTROL_MESSAGE_BYTES, MAX_MEDIA_MESSAGE_BYTES};

@@ -26,6 +26,7 @@ use crate::links::{Links, to_microseconds_u32};
 use crate::message::{Keyring, Observation, PeerMessage, Signal, decode_message};
 use crate::publish::{PublishError, PublishReceipt, Publisher, SubmittedFrame};
 use crate::relay::Relay;
+use crate::signaling_budget::RedundancyBudget;
 use crate::status::{HostStatus, PeerStatus};
 
 /// How long a leaving host keeps forwarding, so that its children reach their backups.
@@ -38,6 +39,7 @@ const ADDRESS_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Outputs {
     pub director: DirectorPaths,
     pub events: EventSink,
+    pub redundancy_budget: RedundancyBudget,
     /// The last message to the director is queued, and cannot wait for the uplink limit.
     pub is_exiting: bool,
 }
@@ -156,6 +158,7 @@ impl Member {
             local_host: self.host,
             endpoint: &mut self.endpoint,
             events: &mut outputs.events,
+            redundancy_budget: &mut outputs.redundancy_budget,
         };
         (links, &mut self.relay, &mut self.publisher)
     }

@@ -33,6 +33,7 @@ pub use self::traversal::{Neighbor, Topology};
 use crate::control::{DirectorPaths, compute_acknowledgement_bytes};
 use crate::event::{EventSink, HostEvent};
 use crate::publish::{FrameAnnotations, PublishError, PublishReceipt, SubmittedFrame};
+use crate::signaling_budget::RedundancyBudget;
 use crate::status::HostStatus;
 
 /// The directors admit a first join whose start they cannot order with certainty. A process that is
@@ -104,7 +105,12 @@ impl HostCore {
         Self {
             incidents: IncidentMonitor::new(derive_join_nonce(&config.seed)),
             config,
-            outputs: Outputs { director: DirectorPaths::new(now), events, is_exiting: false },
+            outputs: Outputs {
+                director: DirectorPaths::new(now),
+                events,
+                redundancy_budget: RedundancyBudget::new(),
+                is_exiting: false,
+            },
             member: None,
             previous: None,
             rejoin_deadline: MonotonicTime::MAX,

@@ -188,7 +188,8 @@ impl PublishedStream {
                 publisher_delays_ms: measure_publisher_delays(links, route),
             };
             self.next_segment += 1;
-            send_segment(links, relay, frame.captured_at, &segment);
+            let segment_bytes = send_segment(links, relay, frame.captured_at, &segment);
+            self.routes.pacer.record_segment(now, route, segment_bytes);
             (segment, now)
         });
         *last_frame_at = now;
@@ -349,9 +350,11 @@ fn send_segment(
     relay: &mut Relay,
     started_at: MonotonicTime,
     segment: &Segment,
-) {
+) -> usize {
     let body = encode_segment(segment, &mut relay.delivery.keyring);
+    let segment_bytes = body.len();
     send_message(links, relay, started_at, PeerMessage::Segment(segment.clone()), body);
+    segment_bytes
 }
 
 /// Passes `decoded`, the content of `body`, to this host's own relay.

@@ -14,6 +14,7 @@ use super::Relay;
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::Links;
 use crate::message::*;
+use crate::signaling_budget::RedundancyBudget;
 
 const PARENT: HostId = HostId(0);
 const SIBLING: HostId = HostId(1);
@@ -60,7 +61,9 @@ impl Subscriber {
 
     fn receive_message(&mut self, peer: HostId, body: &Bytes, retransmitted: bool) {
         let Self { relay, endpoint, events, .. } = self;
-        let mut links = Links { now: NOW, local_host: LOCAL_HOST, endpoint, events };
+        let redundancy_budget = &mut RedundancyBudget::new();
+        let mut links =
+            Links { now: NOW, local_host: LOCAL_HOST, endpoint, events, redundancy_budget };
         let body = body.clone();
         let message = InboundMessage { peer, body, retransmitted, origin_time: NOW, sent_at: NOW };
         relay.handle_message(&mut links, decode_message(&message.body).unwrap(), &message);

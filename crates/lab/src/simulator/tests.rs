@@ -3,6 +3,7 @@ mod broadcast;
 mod downlink;
 mod measured_plans;
 mod real_show;
+mod signaling;
 mod small_sessions;
 mod suspect_hosts;
 
