@@ -4,6 +4,7 @@
 2. Start `replica` on each replica's machine, and `pool` on each machine of the pool.
 3. Run `prepare` on machine 0 of those with hosts, and then start `hosts` on all of them.
    All begin to play once every host has joined, and then exit by themselves.
+   Beside it, `machine` records that machine's CPU time and stalls.
 4. Collect the output directories, and run `report` on them.
 
 Each `hosts` machine plays and checks whole sessions, and emulates their networks, the paths to the
@@ -17,6 +18,7 @@ from pathlib import Path
 
 from group import initialize_group
 from hosts import prepare_large_sessions, run_hosts
+from machine import measure_machine
 from pool import run_pool_machine
 from replica import run_replica
 from summary import print_summary
@@ -27,6 +29,7 @@ STEPS = {
     "pool": run_pool_machine,
     "prepare": prepare_large_sessions,
     "hosts": run_hosts,
+    "machine": measure_machine,
     "report": print_summary,
 }
 
@@ -40,16 +43,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--executable", default="target/release/trackmesh")
     parser.add_argument("--seed", type=int, default=1, help="the same on all machines")
     commands = parser.add_subparsers(required=True)
-    init, replica, pool, prepare, hosts, _ = parsers = [commands.add_parser(name) for name in STEPS]
+    parsers = [commands.add_parser(name) for name in STEPS]
+    init, replica, pool, prepare, hosts, machine, _ = parsers
     for command, step in zip(parsers, STEPS.values()):
         command.set_defaults(step=step)
         command.add_argument("directory", type=Path)
     init.add_argument("replicas", nargs="+", metavar="HOST:PORT")
     init.add_argument("--scenario", default="crates/lab/scenarios/agency-peak.toml")
     init.add_argument("--large-scenario", default="crates/lab/scenarios/agency-peak-large.toml")
-    for command in [replica, pool, prepare, hosts]:
+    for command in [replica, pool, prepare, hosts, machine]:
         command.add_argument("--output-directory", type=Path, required=True)
-    for command in [replica, pool, hosts]:
+    for command in [replica, pool, hosts, machine]:
         command.add_argument("--index", type=int, required=True)
     for command in [pool, hosts]:
         command.add_argument("--address", required=True, help="this machine's IPv4 address")
