@@ -30,7 +30,7 @@ pub(super) async fn get_plan(
     access: SessionAccess,
 ) -> Result<Json<PlanView>, Problem> {
     let session = access.read_session(&api).await?;
-    let reports = api.driver.fetch_reports(session.id).await.unwrap_or_default();
+    let reports = api.driver.fetch_crop_reports(session.id).await.unwrap_or_default();
     let subscriptions = describe_subscriptions(&session.manifest, &session.plan, &reports);
     Ok(Json(PlanView { subscriptions, ..describe_plan(&session.manifest, &session.plan) }))
 }

@@ -152,7 +152,9 @@ impl RaftClient {
     /// The probe fills a packet and shares the heartbeats' connection. A path that drops full-size
     /// packets therefore stops the heartbeats as well as the entries, and the followers elect.
     async fn probe_target(&self) -> Result<(), Unreachable<TypeConfig>> {
-        let request = Request::ProbePath { padding: Bytes::from_static(&[0; PROBE_BYTES]) };
+        // The connection would compress padding that is not random.
+        let request =
+            Request::ProbePath { padding: rand::random_iter().take(PROBE_BYTES).collect() };
         let started_at = Instant::now();
         let result = call_replica(&*self.transport, &self.address, request, RPC_TIMEOUT).await;
         let mut path = self.path.lock();

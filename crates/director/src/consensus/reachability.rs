@@ -4,7 +4,7 @@
 //! leader, which carry requests and host reports.
 //! Durations are counted in probe intervals, so that a pause of this process counts as one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -21,9 +21,10 @@ use super::types::{ConsensusError, LogId, Metrics, ReplicaId, ReplicatedState};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Intervals without a probe or its reply after which a connection counts as failed.
+/// Intervals without a probe or its reply after which a connection counts as failed. A follower
+/// may take as long to apply what the leader has applied.
 const MAX_SILENT_INTERVALS: u32 = 9;
-/// Intervals that a follower may take to apply what the leader has applied, and the reverse.
+/// Intervals that the leader may take to apply what a follower has applied.
 const MAX_LAG_INTERVALS: u32 = 25;
 /// A follower is connected if it has acknowledged a heartbeat that is at most this old.
 const MAX_HEARTBEAT_AGE: Duration = Duration::from_secs(1);
@@ -125,8 +126,9 @@ impl<S: ReplicatedState> Consensus<S> {
         let mut timer = interval(PROBE_INTERVAL);
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut probes = FuturesUnordered::new();
-        let (mut leader_applied, mut target): (Option<LogId>, Option<LogId>) = (None, None);
-        let (mut silent_intervals, mut lag_intervals) = (0, 0);
+        let (mut leader_applied, mut silent_intervals): (Option<LogId>, _) = (None, 0);
+        // `leader_applied` at each of the last intervals, so that a growing lag shows at once.
+        let mut leader_history = VecDeque::from([None; MAX_SILENT_INTERVALS as usize + 1]);
         while self.find_remote_leader() == Some(leader) {
             tokio::select! {
                 biased;
@@ -136,14 +138,13 @@ impl<S: ReplicatedState> Consensus<S> {
                 _ = timer.tick() => {
                     probes.push(send_probe());
                     silent_intervals += 1;
-                    lag_intervals += 1;
+                    leader_history.pop_front();
+                    leader_history.push_back(leader_applied);
                 }
             }
-            if self.inner.state_machine.get_meta().last_log_id >= target {
-                (target, lag_intervals) = (leader_applied, 0);
-            }
+            let is_lagging = self.inner.state_machine.get_meta().last_log_id < leader_history[0];
             let is_unusable = silent_intervals > MAX_SILENT_INTERVALS
-                || (lag_intervals > MAX_LAG_INTERVALS && self.get_leadership().is_ready);
+                || (is_lagging && self.get_leadership().is_ready);
             *self.inner.unusable_leader.lock() = is_unusable.then_some(leader);
         }
     }

@@ -24,6 +24,7 @@ use trackmesh_protocol::control::{
 };
 use trackmesh_protocol::http::{ApiPath, ApiQuery};
 
+use super::link_filter::LinkFilter;
 use super::other_releases::{ReleaseQuery, identify_host};
 use super::session_hub::SessionSubscription;
 use super::{Driver, SubmitError};
@@ -217,6 +218,7 @@ async fn serve_host(
     let mut message_limit = RateLimit::<MESSAGES_PER_SECOND, BURST_MESSAGES>::default();
     let mut idle_timer = pin!(sleep(IDLE_TIMEOUT));
     let mut leaderless_since = None;
+    let mut link_filter = LinkFilter::default();
     let mut replica_list = driver.inner.replica_lists.current.subscribe();
     replica_list.mark_changed();
     loop {
@@ -252,7 +254,8 @@ async fn serve_host(
                     Err(error) => return Ok(convert_error(error)),
                 };
                 let session = subscription.state.borrow().clone();
-                if let Some(report) = connection.handle_message(session.as_deref(), message, timestamp) {
+                if let Some(mut report) = connection.handle_message(session.as_deref(), message, timestamp) {
+                    link_filter.remove_noise(&mut report.report);
                     driver.inner.reports.send(report).await?;
                 }
                 if driver.inner.consensus.get_leadership().leader.is_some() {

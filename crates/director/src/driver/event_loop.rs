@@ -130,6 +130,10 @@ impl EventLoop {
             (ShardMessage::GetMeasurements { session, source, reply }, Some(leader)) => {
                 let measurements = match source {
                     MeasurementSource::Reports => leader.core.get_reports(now, session),
+                    MeasurementSource::CropReports => {
+                        let reports = leader.core.get_reports(now, session).into_iter();
+                        reports.filter(|(_, report)| !report.crop_percents.is_empty()).collect()
+                    }
                     MeasurementSource::PlannerInput => leader.core.get_measurements(now, session),
                 };
                 reply.send(encode_wire(&measurements)).ok();

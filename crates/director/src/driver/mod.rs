@@ -5,6 +5,7 @@ mod control_socket;
 mod credential_read;
 mod event_loop;
 mod leader_task;
+mod link_filter;
 mod other_releases;
 mod pool;
 mod previews;
@@ -243,6 +244,14 @@ impl Driver {
     /// Asks the leader for the current reports, which contain no estimate.
     pub async fn fetch_reports(&self, session: SessionId) -> Result<Measurements, ConsensusError> {
         self.request_measurements(session, MeasurementSource::Reports).await
+    }
+
+    /// As [`Self::fetch_reports`], but omits the reports without a crop.
+    pub async fn fetch_crop_reports(
+        &self,
+        session: SessionId,
+    ) -> Result<Measurements, ConsensusError> {
+        self.request_measurements(session, MeasurementSource::CropReports).await
     }
 
     /// Asks the leader how many hosts are up only because no host is left to report on them.

@@ -48,6 +48,8 @@ pub(super) enum DriverMessage {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum MeasurementSource {
     Reports,
+    /// Only the reports that name a crop.
+    CropReports,
     /// Includes estimates for hosts without a current report.
     PlannerInput,
 }

@@ -1,7 +1,8 @@
 //! Persistent, mutually authenticated connections between replicas.
 //!
 //! A connection starts as an HTTP upgrade over TLS with a pinned key. After the handshake it
-//! carries length-prefixed MessagePack frames, with any number of requests in flight.
+//! carries a Zstandard stream of length-prefixed MessagePack frames in each direction, with any
+//! number of requests in flight. See `journal/replica-traffic.md`.
 
 mod handshake;
 mod inbound;
@@ -11,13 +12,16 @@ mod resolver;
 use std::pin::pin;
 
 use anyhow::ensure;
+use async_compression::Level;
+use async_compression::tokio::bufread::ZstdDecoder;
+use async_compression::tokio::write::ZstdEncoder;
+use async_compression::zstd::CParameter;
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{
-    AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, ReadHalf, WriteHalf,
-};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::task::coop::consume_budget;
 use trackmesh_protocol::codec::{decode, encode_stored};
 
 pub(crate) use handshake::GroupKey;
@@ -42,6 +46,8 @@ const QUEUE_CAPACITY: usize = 32_768;
 const MAX_FRAMES_PER_FLUSH: usize = 64;
 /// One TLS record.
 const PROGRESS_BYTES: usize = 16 << 10;
+/// The compression window of 1 MiB still holds each host's previous report at 4,000 hosts.
+const WINDOW_LOG: u32 = 20;
 
 #[derive(Serialize, Deserialize)]
 struct RequestFrame {
@@ -57,11 +63,13 @@ struct ReplyFrame {
 }
 
 /// The buffers have a fixed size. Those of a codec would keep the size of the largest snapshot.
-fn split_stream<T: AsyncRead + AsyncWrite>(
-    stream: T,
-) -> (BufReader<ReadHalf<T>>, BufWriter<WriteHalf<T>>) {
+fn split_stream(
+    stream: impl AsyncRead + AsyncWrite,
+) -> (impl AsyncRead + Unpin, impl AsyncWrite + Unpin) {
     let (reader, writer) = tokio::io::split(stream);
-    (BufReader::new(reader), BufWriter::new(writer))
+    let parameters = [CParameter::window_log(WINDOW_LOG)];
+    let encoder = ZstdEncoder::with_quality_and_params(writer, Level::Default, &parameters);
+    (ZstdDecoder::new(BufReader::new(reader)), encoder)
 }
 
 fn check_frame_length(length: usize) -> anyhow::Result<()> {
@@ -89,6 +97,7 @@ async fn read_frame<T: DeserializeOwned>(
             for part in frame.chunks_mut(PROGRESS_BYTES) {
                 on_progress(true);
                 reader.read_exact(part).await?;
+                consume_budget().await;
             }
             anyhow::Ok(())
         };
@@ -110,10 +119,55 @@ async fn write_frames(
             check_frame_length(length)?;
             writer.write_u32(length as u32).await?;
             while let Some(chunk) = chunks.try_next().await? {
-                writer.write_all(&chunk).await?;
+                // Compression may never fill the socket, and must not delay the heartbeats.
+                for part in chunk.chunks(PROGRESS_BYTES) {
+                    writer.write_all(part).await?;
+                    consume_budget().await;
+                }
             }
         }
         writer.flush().await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::stream;
+    use tokio::io::duplex;
+    use tokio::sync::mpsc;
+
+    use super::*;
+
+    /// A frame must arrive without a successor that pushes it out of a buffer.
+    #[tokio::test(start_paused = true)]
+    async fn each_frame_of_any_size_arrives_before_the_next_is_sent() {
+        let (near_end, far_end) = duplex(1000);
+        let ((_, writer), (mut reader, _)) = (split_stream(near_end), split_stream(far_end));
+        let (sender, mut queue) = mpsc::unbounded_channel();
+        tokio::spawn(write_frames(writer, stream::poll_fn(move |cx| queue.poll_recv(cx))));
+        for length in [0, 1, 999, 8192, 131_072, 131_073, 3 << 20] {
+            let random_body: Bytes = rand::random_iter().take(length).collect();
+            for body in [random_body, vec![0; length].into()] {
+                sender.send(encode_frame(&body)).ok();
+                let read = read_frame::<Bytes>(&mut reader, |_| ());
+                let frame = tokio::time::timeout(std::time::Duration::from_secs(1), read).await;
+                assert!(frame.unwrap().unwrap() == body, "length={length}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_repeated_report_takes_few_bytes_after_those_of_1300_other_hosts() {
+        let reports: Vec<Bytes> =
+            (0..1300).map(|_| rand::random_iter().take(240).collect()).collect();
+        let count_bytes = async |round_count| {
+            let (near_end, mut far_end) = duplex(4 << 20);
+            let frames = reports.iter().cycle().take(round_count * reports.len()).map(encode_frame);
+            write_frames(split_stream(near_end).1, stream::iter(frames)).await.unwrap();
+            far_end.read_to_end(&mut Vec::new()).await.unwrap()
+        };
+        let repetition_bytes = count_bytes(2).await - count_bytes(1).await;
+        assert!(repetition_bytes < 24 * reports.len(), "repetition_bytes={repetition_bytes}");
+    }
 }

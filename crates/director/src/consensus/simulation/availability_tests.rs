@@ -82,6 +82,27 @@ fn a_follower_with_a_stalled_disk_has_no_leader() {
 }
 
 #[test]
+fn a_follower_that_falls_behind_has_no_leader_within_3_s() {
+    check_scenario(3, async |cluster| {
+        let [leader, lagging, _] = list_from_leader(cluster);
+        let (replica, address) =
+            (cluster.find_replica(lagging).unwrap(), cluster.machines[lagging].address.clone());
+        cluster.network.state.lock().request_filter = Some(Box::new(move |_, target, request| {
+            target != address
+                || !matches!(
+                    request.get_traffic_class(),
+                    TrafficClass::Replication | TrafficClass::Bulk
+                )
+        }));
+        assert_write_succeeds(cluster, leader, 3).await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(replica.get_leadership().leader, None);
+        cluster.network.state.lock().request_filter = None;
+        assert_write_succeeds(cluster, lagging, 10).await;
+    });
+}
+
+#[test]
 fn a_replica_restarts_beside_a_stalled_disk() {
     for (stalled_offset, restarted_offset) in [(1, 2), (0, 1), (1, 0)] {
         check_scenario(3, async |cluster| {
