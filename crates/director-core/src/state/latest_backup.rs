@@ -40,18 +40,26 @@ impl DirectorState {
             let invitations = hosts.iter().filter_map(|(id, host)| {
                 Some((*id, later_session?.find_matching_invitation(host)?.clone()))
             });
-            let states = later_session.into_iter().flat_map(|later_session| {
-                let hosts = hosts.values().chain(later_session.manifest.hosts.values());
-                hosts.filter(|host| host.role != HostRole::Monitor).map(|host| {
-                    (fold_name(&host.name), later_session.describe_host(host, later.clock_floor))
-                })
-            });
-            let merged = Arc::make_mut(&mut self.sessions[id]);
-            merged.invitations = Arc::new(invitations.collect());
-            // An earlier restore may still wait for some of its hosts.
-            let waiting = later_session.map(|it| it.recovery.latest_backup.clone());
-            merged.recovery.latest_backup.extend(states.chain(waiting.unwrap_or_default()));
+            Arc::make_mut(&mut self.sessions[id]).invitations = Arc::new(invitations.collect());
         }
+        // What is off air passes by name, because the crew creates a lost session again.
+        let mut by_session = later.detached_latest_backup.clone();
+        for later_session in later.sessions.values() {
+            let restored = backup.find_session(&later_session.name);
+            let hosts = (restored.iter().flat_map(|it| it.manifest.hosts.values()))
+                .chain(later_session.manifest.hosts.values());
+            let states = hosts.filter(|host| host.role != HostRole::Monitor).map(|host| {
+                (fold_name(&host.name), later_session.describe_host(host, later.clock_floor))
+            });
+            // An earlier restore may still wait for some of its hosts.
+            let waiting = later_session.recovery.latest_backup.clone();
+            by_session.insert(fold_name(&later_session.name), states.chain(waiting).collect());
+        }
+        for (id, session) in &backup.sessions {
+            let states = by_session.remove(&fold_name(&session.name)).unwrap_or_default();
+            Arc::make_mut(&mut self.sessions[id]).recovery.latest_backup.extend(states);
+        }
+        self.detached_latest_backup = by_session;
         Ok(())
     }
 

@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::control::Rejection;
+use trackmesh_protocol::control::{Rejection, RetainedState};
 use trackmesh_protocol::keys::SecretHash;
 use trackmesh_protocol::name::{fold_name, validate_visible_name};
 use trackmesh_protocol::time::SessionTimestamp;
@@ -83,6 +83,9 @@ pub struct DirectorState {
     detached_processes: earlier_processes::DetachedProcesses,
     #[serde(default)]
     detached_fenced_names: migration::DetachedFencedNames,
+    /// `RecoveryState::latest_backup` of each session that a restore has lost, by folded name.
+    #[serde(default)]
+    detached_latest_backup: OrdMap<String, OrdMap<String, RetainedState>>,
     clock_floor: SessionTimestamp,
     #[serde(default)]
     signer: CheckpointSigner,
@@ -318,6 +321,8 @@ impl DirectorState {
             ..Session::default()
         };
         session.recovery.fenced_names = self.detached_fenced_names.remove(&fold_name(name));
+        session.recovery.latest_backup =
+            self.detached_latest_backup.remove(&fold_name(name)).unwrap_or_default();
         self.session_ids.insert(session.name.clone(), id);
         self.sessions.insert(id, Arc::new(session));
         Ok((Response::Done, Some(id)))

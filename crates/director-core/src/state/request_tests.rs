@@ -374,11 +374,11 @@ fn join_and_get_record(replica: &mut Replica, index: u32) -> OffAirRecord {
 }
 
 #[test]
-fn a_track_inherits_the_edit_of_its_namesake_at_any_time_and_that_of_another_within_70_s() {
+fn a_track_inherits_the_edit_of_its_namesake_and_of_the_other_removed_tracks_of_its_host() {
     for (name, interval_s, is_inherited) in [
         ("h0/ｖideo", 3000, true),
         ("h0/screen", 70, true),
-        ("h0/screen", 71, false),
+        ("h0/screen", 3000, true),
         ("h1/video", 0, false),
     ] {
         let mut replica = Replica::new(2);

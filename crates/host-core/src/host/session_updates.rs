@@ -192,7 +192,10 @@ impl Member {
         }
         let learned_at = self.estimate_director_time(now, snapshot.timestamp);
         let earlier = std::mem::replace(&mut self.relay.delivery.off_air, snapshot.off_air.clone());
-        self.relay.delivery.off_air.merge_copy(&earlier, learned_at);
+        // The first snapshot would silence the tracks of others. See `compute_clock_margin`.
+        if self.checkpoint.is_some() {
+            self.relay.delivery.off_air.merge_copy(&earlier, learned_at);
+        }
         if snapshot.manifest != self.manifest {
             self.apply_manifest(outputs, now, snapshot.manifest.clone());
         }

@@ -92,7 +92,9 @@ impl PublishedTrack {
     fn compute_clock_margin(&self, frame: &SubmittedFrame) -> Duration {
         let (margin, (step_age, step)) = (self.get_margin(frame), frame.clock_step);
         let max_age = margin.saturating_add(compute_lateness(frame));
-        if frame.time_since_join < max_age {
+        let timestamp = frame.metadata.timestamp_us.unwrap_or(frame.session_time);
+        let stated_age = Duration::from_micros(frame.session_time.0.saturating_sub(timestamp.0));
+        if frame.time_since_join < max_age.saturating_add(stated_age) {
             UNKNOWN_DELAY
         } else if step_age < max_age {
             margin + step
@@ -110,12 +112,30 @@ impl PublishedTrack {
 
     /// Gives the ledger the delay that later clears need, and the end of the edits that it lacks.
     pub fn record_input_delay(&mut self, record: &OffAirRecord, frame: &SubmittedFrame) {
-        let lead_us = frame.clock_lead.as_micros() as u64;
         let end = record.tracks.get(&self.id).and_then(|ends| ends.edit);
         self.edits.inherited_hiding_end =
-            end.map(|end| SessionTimestamp(end.0.saturating_add(lead_us)));
+            self.edits.inherited_hiding_end.max(end.map(|end| add_clock_lead(end, frame)));
         let lateness = Some(frame.annotations.added_delay).filter(|it| *it < MAX_LATENESS);
         self.edits.input_delay = self.get_margin(frame) + lateness.unwrap_or_default();
+    }
+
+    /// Withholds `frame` if its encoder may have captured it for a hidden track that is now removed.
+    /// Only the input delay bounds that, or an unverified encoder would be withheld from tracks that
+    /// were never hidden.
+    pub fn check_former_tracks(
+        &mut self,
+        input: usize,
+        frame: &SubmittedFrame,
+        timestamp: SessionTimestamp,
+    ) -> Result<(), PublishError> {
+        let max_age = self.get_margin(frame).saturating_add(compute_lateness(frame));
+        let captured_at = SessionTimestamp(timestamp.0.saturating_sub(max_age.as_micros() as u64));
+        let gate = &mut self.streams[input].gate;
+        if gate.former_hiding_end.is_none_or(|end| add_clock_lead(end, frame) < captured_at) {
+            return Ok(());
+        }
+        gate.record_hidden_frame();
+        Err(PublishError::PrecedesClear)
     }
 
     pub fn compute_earliest_capture(&self, frame: &SubmittedFrame) -> SessionTimestamp {
@@ -140,6 +160,11 @@ impl PublishedTrack {
         let times = [self.compute_earliest_capture(frame), compute_earliest_arrival(frame)];
         self.edits.iter_ended_operations(times, timestamp).map(check_operation).collect()
     }
+}
+
+/// Converts `time` from the directors' clock to that of `frame`.
+fn add_clock_lead(time: SessionTimestamp, frame: &SubmittedFrame) -> SessionTimestamp {
+    SessionTimestamp(time.0.saturating_add(frame.clock_lead.as_micros() as u64))
 }
 
 /// Returns the timestamp that `frame` would have had without stalls or buffering.

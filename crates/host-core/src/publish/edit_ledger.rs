@@ -63,7 +63,7 @@ pub(crate) struct EditLedger {
     newest_removed_clear: Option<SessionTimestamp>,
     /// By the target and the ID of the `clear`. An entry outlasts both edits.
     ended: BTreeMap<(SessionTimestamp, EditId), EndedEdit>,
-    /// The last capture time that an edit of an earlier track or epoch has hidden.
+    /// The last hidden capture time that `ended` lacks, as that of an earlier track or epoch.
     pub inherited_hiding_end: Option<SessionTimestamp>,
     /// How far the timestamps of the track's input are expected to be past its capture times.
     pub input_delay: Duration,
@@ -96,6 +96,11 @@ impl EditLedger {
             inherited: BTreeMap::new(),
             delayed_targets: BTreeMap::new(),
         }
+    }
+
+    /// Keeps what the ledger of the previous incarnation knew of hidden capture times.
+    pub fn inherit_ended_edits(&mut self, previous: Self) {
+        (self.ended, self.inherited_hiding_end) = (previous.ended, previous.inherited_hiding_end);
     }
 
     pub fn iter_decisions(&self) -> impl Iterator<Item = (EditId, Verdict)> {
@@ -176,6 +181,10 @@ impl EditLedger {
         if self.in_force.get(&id) == applied.as_ref() {
             return;
         }
+        // A `clear` can be saved long after its `min_target`, and an indeterminate one starts there.
+        let is_indeterminate = matches!(verdict, Verdict::Indeterminate { .. });
+        let known = is_indeterminate.then(|| self.ended.iter().rfind(|((_, it), _)| *it == id));
+        let learned_at = known.flatten().map_or(session_time, |(_, it)| it.ended_at);
         if let Some(previous) = self.in_force.get(&id) {
             self.ended.remove(&(previous.target_timestamp_us, id));
         }
@@ -193,10 +202,13 @@ impl EditLedger {
                 // The directors list only the last of the old clears.
                 let is_inherited = edit.incarnation != self.incarnation;
                 let operation = if is_inherited { EditOperation::Blank } else { operation };
-                let ended_at = edit.min_target.unwrap_or(target);
+                let end = edit.min_target.map_or(target, |it| it.max(learned_at));
+                if is_indeterminate && end > target {
+                    self.inherited_hiding_end = self.inherited_hiding_end.max(Some(end));
+                }
                 let is_real_time = edit.min_target.is_some();
                 self.ended.entry((target, id)).or_insert(EndedEdit {
-                    ended_at,
+                    ended_at: end.min(target),
                     is_real_time,
                     operation,
                 });
@@ -254,7 +266,8 @@ impl EditLedger {
 
     /// Returns the last capture time up to `limit` from which a `clear` has shown hidden content.
     pub fn find_last_clear(&self, limit: SessionTimestamp) -> Option<SessionTimestamp> {
-        self.ended.values().map(|edit| edit.ended_at).filter(|end| *end <= limit).max()
+        let ends = self.ended.values().map(|edit| edit.ended_at).chain(self.inherited_hiding_end);
+        ends.filter(|end| *end <= limit).max()
     }
 
     /// Returns the last capture time that an edit has hidden, if the track ends at `removed_at`.

@@ -71,8 +71,9 @@ impl PublishedTrack {
         let now = context.links.now;
         let (sequence, kind) = self.record_input(context, input, submitted, timestamp);
         self.record_input_delay(&context.relay.delivery.off_air, submitted);
-        let captured_at =
-            self.check_frame(now, submitted, kind, timestamp).inspect_err(|error| {
+        let captured_at = (self.check_former_tracks(input, submitted, timestamp))
+            .and_then(|()| self.check_frame(now, submitted, kind, timestamp))
+            .inspect_err(|error| {
                 if let PublishError::PrecedesNextFrameEdit { target } = error {
                     self.edits.record_withheld_frame(*target);
                     self.streams[input].gate.record_hidden_frame();
@@ -158,7 +159,10 @@ impl PublishedTrack {
         if is_derived {
             stream.stop_stage_output();
         }
-        stream.last_input_at = Some(now);
+        if stream.last_input_at.replace(now).is_none() || annotations.starts_connection {
+            let Delivery { off_air, manifest, .. } = &context.relay.delivery;
+            stream.gate.former_hiding_end = off_air.find_former_end(manifest, self.id);
+        }
         if annotations.starts_connection {
             stream.format = StreamFormat::Unknown;
         }

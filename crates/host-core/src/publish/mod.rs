@@ -176,6 +176,7 @@ impl Publisher {
         for (id, mut old) in previous.tracks {
             if let Some(track) = self.tracks.get_mut(&id) {
                 old.update_descriptor(&track.descriptor);
+                track.edits.inherit_ended_edits(old.edits);
                 track.streams = old.streams.map(PublishedStream::retain_input);
             }
         }

@@ -24,6 +24,8 @@ pub(super) struct SourceGate {
     pub is_group_edited: bool,
     /// The earliest capture of an edited picture from which the stage may predict by mistake.
     pub stale_capture: Option<SessionTimestamp>,
+    /// When a hidden track was last removed from which the encoder may have moved.
+    pub former_hiding_end: Option<SessionTimestamp>,
     /// The timestamp of the latest keyframe, if an edit has touched the group before it. A later frame
     /// with an earlier timestamp may be predicted from that group, as in H.265 and MPEG-2.
     open_group_start: Option<SessionTimestamp>,

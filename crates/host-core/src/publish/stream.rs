@@ -289,11 +289,7 @@ impl PublishedStream {
 
     /// Returns the stream of a later incarnation, whose stage continues with the same encoder.
     pub fn retain_input(self) -> Self {
-        let Self { last_input_at, has_input_loss, format, mut gate, mut stage, .. } = self;
-        // The ledger that knows the edits of earlier pictures ends with its incarnation.
-        if gate.stale_capture.take().is_some() {
-            stage.invalidate_references();
-        }
+        let Self { last_input_at, has_input_loss, format, mut gate, stage, .. } = self;
         gate.close();
         Self { last_input_at, has_input_loss, format, gate, stage, ..Self::default() }
     }

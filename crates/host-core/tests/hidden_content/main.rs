@@ -2,6 +2,8 @@
 
 mod cluster;
 mod known_issues;
+mod late_commits;
+mod moved_encoders;
 mod restarts;
 mod show;
 
@@ -18,13 +20,17 @@ use self::cluster::{Fault, HOST_COUNT};
 use self::show::*;
 
 const STEP_COUNT: usize = 30;
+const TRACK_NAMES: [[&str; 2]; 2] = [["voice", "microphone"], ["camera", "webcam"]];
 
-fn submit_edit(show: &mut Show, encoder: usize, operation: EditOperation) {
+fn build_edit(show: &mut Show, encoder: usize, operation: EditOperation) -> Action {
     let (request, track) = (show.cluster.create_request(), show.get_track_name(encoder));
     show.record_step(format_args!("{operation:?} of {track}"));
     let target = EditTarget::NextFrame;
-    let action =
-        Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us: 0 };
+    Action::SubmitEdit { request, track, target, operation, publisher_clock_lead_us: 0 }
+}
+
+fn submit_edit(show: &mut Show, encoder: usize, operation: EditOperation) {
+    let action = build_edit(show, encoder, operation);
     // The track may be absent.
     _ = show.cluster.apply_action(action);
 }
@@ -33,6 +39,14 @@ fn clear_edits(show: &mut Show, encoder: usize) {
     for edit in show.list_uncleared_edits(encoder) {
         submit_edit(show, encoder, EditOperation::Clear { edit_id: edit.id });
     }
+}
+
+/// Returns a show whose camera has been blanked for 4 s.
+fn create_blanked_show(camera: Input) -> Show {
+    let mut show = Show::new(STATED, camera);
+    submit_edit(&mut show, CAMERA, EditOperation::Blank);
+    show.run_for(4_000);
+    show
 }
 
 fn end_faults(show: &mut Show) {
@@ -47,14 +61,33 @@ fn replace_track(show: &mut Show, random: &mut ChaCha8Rng, encoder: usize) {
         show.change_manifest(std::mem::take(&mut operations));
         show.run_for(*[300, 11_000].choose(random).unwrap());
     }
-    show.encoders[encoder].track =
-        [["voice", "microphone"], ["camera", "webcam"]][encoder].choose(random).unwrap();
+    show.encoders[encoder].track = TRACK_NAMES[encoder].choose(random).unwrap();
     operations.extend(show.list_additions(encoder));
     show.change_manifest(operations);
 }
 
-fn replace_publisher(show: &mut Show) {
-    let replacement = ["remove_host", "add_host"].map(|op| json!({"op": op, "host": "h0"}));
+/// Adds a track, removes that of `encoder` 1 s later, and continues on the new one.
+fn move_to_existing_track(show: &mut Show, encoder: usize) {
+    let (old_name, removal) = (
+        show.encoders[encoder].track,
+        json!({"op": "remove_track", "track": show.get_track_name(encoder)}),
+    );
+    let new_name = TRACK_NAMES[encoder].into_iter().find(|name| *name != old_name).unwrap();
+    show.encoders[encoder].track = new_name;
+    let additions = show.list_additions(encoder);
+    show.encoders[encoder].track = old_name;
+    show.change_manifest(additions);
+    show.run_for(1_000);
+    show.change_manifest([removal]);
+    show.run_for(100);
+    show.encoders[encoder].track = new_name;
+    show.run_for(7_500);
+}
+
+fn replace_publisher(show: &mut Show, name: &'static str) {
+    let old_name = std::mem::replace(&mut show.cluster.host_names[0], name);
+    let replacement =
+        [json!({"op": "remove_host", "host": old_name}), json!({"op": "add_host", "host": name})];
     let additions = [VOICE, CAMERA, SCREEN].map(|encoder| show.list_additions(encoder));
     show.change_manifest([&replacement[..], &additions.concat()].concat());
     // The screen may now be a renamed camera.
@@ -63,15 +96,30 @@ fn replace_publisher(show: &mut Show) {
     show.cluster.restart_host(0);
 }
 
-/// Stops the director, and applies an `end_break` 6 s after its proposal.
-fn commit_end_break_late(show: &mut Show) {
+/// Stops the director, and applies `actions` 6 s after their proposal.
+fn commit_late(show: &mut Show, actions: Vec<Action>) {
+    show.record_step("late commit");
     show.cluster.stop_director();
+    let timestamp = show.cluster.get_timestamp();
+    show.run_for(6_000);
+    for action in actions {
+        show.cluster.state.apply_command(&Command::new(timestamp, action)).0.unwrap();
+    }
+}
+
+fn commit_end_break_late(show: &mut Show) {
     let operations = serde_json::from_value(json!([{"op": "end_break"}])).unwrap();
     let request = show.cluster.create_request();
-    let action = Action::ChangeManifest { request, operations, expected_version: None };
-    let command = Command::new(show.cluster.get_timestamp(), action);
-    show.run_for(6_000);
-    show.cluster.state.apply_command(&command).0.unwrap();
+    commit_late(show, vec![Action::ChangeManifest { request, operations, expected_version: None }]);
+}
+
+/// Also starts the director again.
+fn commit_clears_late(show: &mut Show, encoder: usize) {
+    let edits = show.list_uncleared_edits(encoder).into_iter();
+    let clears = edits.map(|it| build_edit(show, encoder, EditOperation::Clear { edit_id: it.id }));
+    let clears = clears.collect();
+    commit_late(show, clears);
+    show.cluster.start_director();
 }
 
 fn write_backup(show: &Show) -> (DirectorState, [&'static str; 3]) {
@@ -108,7 +156,7 @@ fn run_random_show(seed: u64) {
     let mut backup = write_backup(show);
     for _ in 0..STEP_COUNT {
         let (encoder, index) = (random.random_range(0..2), random.random_range(0..HOST_COUNT));
-        match random.random_range(0..20) {
+        match random.random_range(0..24) {
             0..2 => {
                 submit_edit(show, encoder, [EditOperation::Mute, EditOperation::Blank][encoder])
             }
@@ -129,8 +177,32 @@ fn run_random_show(seed: u64) {
             15..17 => end_faults(show),
             17 => backup = write_backup(show),
             18 => restore_backup(show, &backup),
+            19 => commit_clears_late(show, encoder),
+            20 => {
+                commit_end_break_late(show);
+                if random.random_bool(0.5) {
+                    show.cluster.state = decode(&encode_stored(&show.cluster.state)).unwrap();
+                }
+                show.cluster.start_director();
+            }
+            21 => {
+                let input = &mut show.encoders[encoder].input;
+                if input.capture_time == CaptureTime::Bounded && input.lateness_ms < 5_000 {
+                    input.delay_ms += 2_500;
+                    input.lateness_ms += 2_500;
+                    show.record_step(format_args!("encoder {encoder} stalls"));
+                }
+            }
+            22 if inputs[encoder].capture_time != CaptureTime::Unverified => {
+                move_to_existing_track(show, encoder);
+                backup = write_backup(show);
+            }
             _ if random.random_bool(0.5) => {
-                replace_publisher(show);
+                // Only its own track's name bounds the capture time of an unverified encoder.
+                let is_verified =
+                    inputs.iter().all(|it| it.capture_time != CaptureTime::Unverified);
+                let names = if is_verified { &["h0", "guest"][..] } else { &["h0"] };
+                replace_publisher(show, names.choose(random).unwrap());
                 backup = write_backup(show);
             }
             // A host that misses this long gets a snapshot.

@@ -9,7 +9,7 @@ use trackmesh_host_core::{CaptureTime, FrameAnnotations, PublishError};
 use trackmesh_protocol::edit::{Edit, EditOperation, Verdict};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::manifest::{Bus, Manifest, Track, TrackKind};
-use trackmesh_protocol::time::MonotonicTime;
+use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
 use crate::cluster::{Cluster, Fault, HOST_COUNT, TICK_MS};
 
@@ -62,8 +62,6 @@ pub struct Show {
     pub encoders: [Encoder; 3],
     /// Names the case in a failure.
     pub log: Vec<String>,
-    /// Starts the failure message for a hidden frame that airs.
-    pub leak_message: &'static str,
 }
 
 impl Show {
@@ -83,8 +81,7 @@ impl Show {
             aired_counts: [0; _],
         });
         let log = vec![format!("voice={voice:?} camera={camera:?}")];
-        let mut show =
-            Self { cluster: Cluster::new(), encoders, log, leak_message: "hidden content airs" };
+        let mut show = Self { cluster: Cluster::new(), encoders, log };
         let additions = [VOICE, CAMERA, SCREEN].map(|encoder| show.list_additions(encoder));
         assert!(show.change_manifest(additions.concat()));
         let layout = json!({"slots": [{"name": "empty"}]});
@@ -167,6 +164,7 @@ impl Show {
 
     fn run_encoder(&mut self, index: usize) {
         let capture = self.capture_frame(index);
+        let timestamp = self.cluster.get_timestamp();
         let (now, host) = (self.cluster.now, &mut self.cluster.hosts[0]);
         let Encoder { track, input, queue, last_error, .. } = &mut self.encoders[index];
         queue.push_back(capture);
@@ -182,7 +180,9 @@ impl Show {
             is_opaque: true,
             ..FrameAnnotations::default()
         };
-        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+        let timestamp_us = (input.capture_time == CaptureTime::Stated && input.delay_ms > 0)
+            .then_some(SessionTimestamp(timestamp.0 - input.delay_ms * 1000));
+        let metadata = PublishMetadata { keyframe: true, timestamp_us };
         let payload = serde_json::to_vec(&(capture, host.manifest_version)).unwrap();
         host.core.set_local_readers(true);
         let result =
@@ -206,8 +206,8 @@ impl Show {
                     serde_json::from_slice(&frame.payload).unwrap();
                 assert!(
                     !capture.is_edited,
-                    "{}: h{index} got {capture:?} at {now:?}: {:#?}",
-                    self.leak_message, self.log
+                    "hidden content airs: h{index} got {capture:?} at {now:?}: {:#?}",
+                    self.log
                 );
                 let is_recorded = index == 0 && !frame.is_talkback;
                 let audiences = [index].into_iter().chain(is_recorded.then_some(RECORDER));
@@ -217,8 +217,7 @@ impl Show {
                         reader_version.max(publisher_version) >= capture.manifest_version;
                     assert!(
                         !(capture.is_off_air[audience] && is_known),
-                        "{}: audience={audience} got {capture:?} at {now:?}: {:#?}",
-                        self.leak_message,
+                        "hidden content airs: audience={audience} got {capture:?} at {now:?}: {:#?}",
                         self.log
                     );
                     self.encoders[capture.encoder].aired_counts[audience] += 1;

@@ -305,3 +305,28 @@ fn a_drop_of_published_pictures_that_wraps_frame_num_names_the_stale_references(
         }
     }
 }
+
+/// Returns the indexes of the pictures that name stale references, if the second IDR picture is lost.
+fn list_pictures_after_lost_idr(options: &str) -> (Vec<usize>, usize) {
+    let clip = encode_clip(&format!("-an -t 4 -sc_threshold 0 -b_strategy 0 {options}"));
+    let mut frames = select_frames(demux_frames(&clip));
+    let is_idr = |payload| crate::codec::h264::AccessUnit::parse(payload).is_keyframe();
+    let lost_index = (1..frames.len()).find(|index| is_idr(&frames[*index].payload)).unwrap();
+    frames.remove(lost_index);
+    let mut inspector = crate::ingest::PictureInspector::default();
+    let indexes = (0..frames.len()).filter(|index| {
+        let frame = &frames[*index];
+        let picture = inspector.inspect_picture(frame.presentation_time_us, &frame.payload);
+        picture.stale_reference_age.is_some()
+    });
+    (indexes.collect(), lost_index)
+}
+
+#[test]
+fn a_dropped_idr_picture_at_which_frame_num_continues_names_the_stale_references() {
+    require_program!("ffmpeg");
+    for options in ["-bf 0 -g 33", "-bf 1 -g 33", "-bf 2 -b-pyramid none -g 49", "-bf 3 -g 33"] {
+        let (indexes, lost_index) = list_pictures_after_lost_idr(options);
+        assert_eq!(indexes, [lost_index], "{options}");
+    }
+}

@@ -11,8 +11,6 @@ use crate::time::SessionTimestamp;
 
 /// The end of a period that lasts.
 pub const ONGOING: SessionTimestamp = SessionTimestamp(u64::MAX);
-/// The greatest `max_input_delay`, plus the lateness that a host accepts without a confirmation.
-const MAX_RENAME_INTERVAL_US: u64 = 70_000_000;
 const MAX_FORMER_TRACKS: usize = 1024;
 /// These bound the size of a `Hello`.
 const MAX_REPORTED_TRACKS: usize = 128;
@@ -33,6 +31,9 @@ pub struct OffAirRecord {
     pub tracks: BTreeMap<TrackId, HidingEnds>,
     /// Oldest first.
     former_tracks: Vec<FormerTrack>,
+    /// By `TrackKind`, when a host with such a former track was last removed.
+    #[serde(default)]
+    removed_host_ends: [Option<SessionTimestamp>; 2],
 }
 
 /// When each way of hiding a track last ended.
@@ -74,6 +75,18 @@ impl HidingEnds {
             let period = MonitorPeriod { end: period.end.min(limit), ..*period };
             let entry = self.monitor_periods.entry(*host).or_insert(period);
             entry.end = entry.end.max(period.end);
+        }
+    }
+
+    /// Raises each end that is later than in `known` to at least `now`.
+    fn postpone_new_ends(&mut self, known: &Self, now: SessionTimestamp) {
+        let postpone = |end: Option<_>, known| if end > known { end.max(Some(now)) } else { end };
+        self.edit = postpone(self.edit, known.edit);
+        self.host_break = postpone(self.host_break, known.host_break);
+        self.talkback = postpone(self.talkback, known.talkback);
+        for (host, period) in &mut self.monitor_periods {
+            let known_end = known.monitor_periods.get(host).map(|it| it.end);
+            period.end = postpone(Some(period.end), known_end).unwrap_or(now);
         }
     }
 
@@ -134,6 +147,22 @@ impl OffAirRecord {
         self.tracks.get(&track).is_some_and(|ends| Some(captured_at) <= ends.talkback)
     }
 
+    /// Returns the last removal of a track with an entry that `id` has not inherited. Those of its
+    /// kind count that were its host's, or a removed host's, which may have returned under a new name.
+    pub fn find_former_end(&self, manifest: &Manifest, id: TrackId) -> Option<SessionTimestamp> {
+        let (track, own_ends) = (manifest.tracks.get(&id)?, self.tracks.get(&id));
+        let is_new = |former: &&FormerTrack| {
+            let mut merged = own_ends.cloned().unwrap_or_default();
+            merged.merge_ends(&former.ends, ONGOING);
+            own_ends != Some(&merged)
+        };
+        let formers = iter_former_tracks(&self.former_tracks, manifest, track).filter(is_new);
+        formers
+            .map(|former| former.removed_at)
+            .max()
+            .max(self.removed_host_ends[track.kind as usize])
+    }
+
     /// `find_edit_end` returns until when the edits of a removed track hid its content.
     pub fn record_change(
         &mut self,
@@ -153,6 +182,12 @@ impl OffAirRecord {
                     &ends,
                     now,
                 );
+            }
+        }
+        for (_, host) in previous.hosts.iter().filter(|(id, _)| !next.hosts.contains_key(id)) {
+            let host_hash = hash_names(&[&host.name]);
+            for former in self.former_tracks.iter().filter(|it| it.host_hash == host_hash) {
+                self.removed_host_ends[former.kind as usize] = Some(now);
             }
         }
         let added = next.tracks.range(previous.next_track_id..).map(|(id, _)| (*id, true));
@@ -198,7 +233,7 @@ impl OffAirRecord {
     }
 
     /// Gives each of `heirs` the ends of the former track with its name. If its flag says that it may
-    /// be a rename, it also gets those of the recent others. Then applies the state of `manifest`.
+    /// be a rename, it also gets those of its host's others. Then applies the state of `manifest`.
     fn inherit_ends(
         &mut self,
         manifest: &Manifest,
@@ -213,12 +248,8 @@ impl OffAirRecord {
         }
         for (id, _) in heirs.iter().filter(|(_, may_be_renamed)| *may_be_renamed) {
             let (track, ends) = (&manifest.tracks[id], self.tracks.entry(*id).or_default());
-            let host_hash = hash_names(&[&manifest.hosts[&track.publisher].name]);
-            let recent = self.former_tracks.iter().filter(|it| {
-                (it.host_hash, it.kind) == (host_hash, track.kind)
-                    && now.0.saturating_sub(it.removed_at.0) <= MAX_RENAME_INTERVAL_US
-            });
-            recent.for_each(|former| ends.merge_ends(&former.ends, now));
+            let formers = iter_former_tracks(&self.former_tracks, manifest, track);
+            formers.for_each(|former| ends.merge_ends(&former.ends, now));
         }
         self.former_tracks.drain(..self.former_tracks.len().saturating_sub(MAX_FORMER_TRACKS));
         for (id, track) in &manifest.tracks {
@@ -228,10 +259,14 @@ impl OffAirRecord {
         }
     }
 
-    /// Keeps the later ends of `earlier`, a host's previous copy, whose periods last until `now`.
+    /// Keeps the later ends of `earlier`, a host's previous copy. The periods that lasted in it, and
+    /// those that it lacks, end no earlier than `now`, because their ends may have been saved late.
     pub fn merge_copy(&mut self, earlier: &Self, now: SessionTimestamp) {
+        let never_hidden = HidingEnds::default();
         for (id, ends) in &mut self.tracks {
-            earlier.tracks.get(id).inspect(|earlier| ends.merge_ends(earlier, now));
+            let known = earlier.tracks.get(id).unwrap_or(&never_hidden);
+            ends.postpone_new_ends(known, now);
+            ends.merge_ends(known, now);
         }
     }
 
@@ -239,7 +274,11 @@ impl OffAirRecord {
     pub fn select_for_host(&self, host: &str) -> Self {
         let host_hash = hash_names(&[host]);
         let former_tracks = self.former_tracks.iter().filter(|it| it.host_hash == host_hash);
-        Self { tracks: self.tracks.clone(), former_tracks: former_tracks.cloned().collect() }
+        Self {
+            tracks: self.tracks.clone(),
+            former_tracks: former_tracks.cloned().collect(),
+            ..*self
+        }
     }
 
     /// Lists the current and the latest former tracks of `host` by name, which a restore keeps.
@@ -287,4 +326,14 @@ impl OffAirRecord {
         let tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == host);
         self.inherit_ends(manifest, tracks.map(|(id, it)| (*id, is_returned(it))).collect(), now);
     }
+}
+
+/// Iterates over the former tracks with the host and the kind of `track`.
+fn iter_former_tracks<'a>(
+    former_tracks: &'a [FormerTrack],
+    manifest: &Manifest,
+    track: &Track,
+) -> impl Iterator<Item = &'a FormerTrack> + use<'a> {
+    let key = (hash_names(&[&manifest.hosts[&track.publisher].name]), track.kind);
+    former_tracks.iter().filter(move |it| (it.host_hash, it.kind) == key)
 }

@@ -223,6 +223,31 @@ fn a_guest_that_only_the_latest_backup_has_returns_blanked_private_and_in_its_br
 }
 
 #[test]
+fn a_session_that_only_the_latest_backup_has_is_created_again_with_its_blank_and_its_break() {
+    for restore_count in [1, 2] {
+        let (mut replica, _) = create_show();
+        save_change(&mut replica, json!([{"op": "start_break"}]));
+        let edit = replica.submit_edit(None, "h0/video", EditOperation::Blank).unwrap();
+        let verdict = Verdict::Accepted { target: edit.target.unwrap() };
+        let action =
+            Action::SettleEdit { session: SESSION_ID, edit: edit.id, verdict, witnesses: vec![] };
+        replica.apply_action(action).unwrap();
+        for start_id in 0..restore_count {
+            let mut merged = DirectorState::default();
+            merged.merge_latest_backup(&replica.state).unwrap();
+            restore_backup(&mut replica, &merged, start_id);
+        }
+        replica.apply_action(Action::CreateSession { session: SESSION_NAME.into() }).unwrap();
+        let add_track = json!({"op": "add_track", "track": "h0/video", "kind": "video", "bitrate_bps": 100_000});
+        save_change(&mut replica, json!([{"op": "add_host", "host": "h0"}, add_track]));
+        let Session { manifest, edits, .. } = replica.get_session();
+        assert!(manifest.breaks.contains(manifest.find_host("h0").unwrap()));
+        let edits = edits.list_active(manifest.find_track("h0/video").unwrap());
+        assert_eq!(Vec::from_iter(edits.map(|edit| edit.operation)), [EditOperation::Blank]);
+    }
+}
+
+#[test]
 fn a_token_with_the_name_restore_can_end_a_lost_break() {
     let (mut replica, backup) = create_show();
     save_change(&mut replica, json!([{"op": "start_break"}]));
