@@ -1,5 +1,7 @@
 //! A state with one session, whose hosts `h0`, `h1`... each publish `video` and `audio`.
 
+use std::cell::Cell;
+
 use serde_json::{Value, json};
 use trackmesh_protocol::control::{
     Checkpoint, DirectorMessage, Hello, HelloIntent, InstanceId, Rejection,
@@ -14,6 +16,22 @@ use crate::*;
 pub const SESSION_NAME: &str = "show";
 pub const SESSION_ID: SessionId = SessionId(0);
 pub const SECOND_US: u64 = 1_000_000;
+
+thread_local! {
+    static WORK_COUNT: Cell<usize> = const { Cell::new(0) };
+}
+
+/// Marks one step of the work that [`count_work`] measures.
+pub fn record_work() {
+    WORK_COUNT.set(WORK_COUNT.get() + 1);
+}
+
+/// Returns how often `work` calls [`record_work`].
+pub fn count_work(work: impl FnOnce()) -> usize {
+    let previous_count = WORK_COUNT.get();
+    work();
+    WORK_COUNT.get() - previous_count
+}
 
 #[derive(Clone)]
 pub struct Replica {
