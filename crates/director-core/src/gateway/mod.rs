@@ -2,6 +2,7 @@
 
 mod channel;
 mod connection;
+mod down_hosts;
 mod edit_batch;
 mod handshake;
 mod proxied_connection;
@@ -18,6 +19,7 @@ use trackmesh_protocol::edit::Edit;
 use trackmesh_protocol::ids::{HostId, Incarnation};
 
 pub use self::connection::HostConnection;
+pub(crate) use self::down_hosts::DownHostCache;
 pub use self::handshake::{estimate_process_start, find_proven_timestamp, prepare_hello};
 pub use self::signer::CheckpointSigner;
 use crate::SessionId;

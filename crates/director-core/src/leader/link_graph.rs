@@ -21,6 +21,8 @@ pub(super) struct GraphNode<'a> {
     definition: &'a Host,
     /// The links of the host's fresh report.
     pub links: Option<&'a BTreeMap<HostId, LinkMeasurement>>,
+    /// Whether `links` is present, and has no reachable peer.
+    pub reaches_no_peer: bool,
     /// Since when an up peer has reported the loss of a link that the earlier `links` have as
     /// reachable. The host may have failed, and then cannot vouch for those that failed with it.
     contradicted_since: Option<MonotonicTime>,
@@ -83,6 +85,7 @@ impl<'a> LinkGraph<'a> {
                 tracker,
                 definition: session.manifest.hosts.get(id)?,
                 links,
+                reaches_no_peer: links.is_some_and(|links| links.values().all(|it| !it.reachable)),
                 contradicted_since,
                 is_outdated,
                 has_usable_report: links.is_some() && !is_outdated && is_credible,

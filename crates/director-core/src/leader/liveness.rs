@@ -216,7 +216,6 @@ impl Evaluation<'_> {
         let start = voter.tracker.get_outage_start(subject.id);
         let is_lasting =
             start.unwrap_or(voter.tracker.reporting_since) + MAX_DETECTION_SPREAD <= self.now;
-        voter.links.is_some_and(|links| links.values().all(|link| !link.reachable))
-            && !(is_lasting && subject.has_usable_report)
+        voter.reaches_no_peer && !(is_lasting && subject.has_usable_report)
     }
 }

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::command::{CommandError, CommandResult, Response};
 use crate::rate_limit::RequestLimit;
-use crate::{CheckpointSigner, RulesVersion};
+use crate::{CheckpointSigner, DownHostCache, RulesVersion};
 
 /// Changes plus their operations that the history retains.
 const MAX_HISTORY_WEIGHT: usize = 4096;
@@ -112,6 +112,8 @@ pub struct Session {
     pub pool_relays: OrdMap<HostId, PoolRelay>,
     #[serde(skip)]
     pub(super) pool_load_cache: PoolLoadCache,
+    #[serde(skip)]
+    pub(crate) down_host_cache: DownHostCache,
     pub(super) idempotency: IdempotencyTable,
     /// Not stored: only admission reads it, never a command.
     #[serde(skip)]

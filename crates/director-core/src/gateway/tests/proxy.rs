@@ -5,7 +5,7 @@ use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::proxy::*;
 
 use crate::test_harness::*;
-use crate::{Action, ForwardedReport, HostConnection};
+use crate::{Action, ForwardedReport, HostConnection, MemberChange, MemberStatus, MemberUpdate};
 
 /// Host 1 reaches the replica through the connection of host 0.
 struct Fixture {
@@ -238,4 +238,31 @@ fn a_subscriber_that_is_down_gets_the_key_of_a_publisher_that_joins_meanwhile() 
         derive_keys(0, 0, 1).renewals.open_envelope::<Renewal>(envelope)
     });
     assert_eq!(renewal.unwrap().public_keys.get(&HostId(2)), Some(&publisher.public_key));
+}
+
+#[test]
+fn all_connections_share_one_scan_of_a_revision_and_one_seal_of_each_renewal() {
+    let (host_count, down_count) = (40, 12);
+    let mut replica = Replica::new(host_count);
+    let mut connections = Vec::from_iter(
+        (0..host_count).map(|index| replica.connect_host(&create_join(index, 1)).unwrap()),
+    );
+    // Each reads `h0/video`, and so may lack the key of a host that has just joined.
+    let updates = Vec::from_iter(connections.drain(..down_count).map(|connection| MemberUpdate {
+        host: connection.host,
+        incarnation: connection.incarnation,
+        change: MemberChange::Status(MemberStatus::Down),
+    }));
+    replica.apply_action(Action::UpdateMembers { session: SESSION_ID, updates }).unwrap();
+    for expected_count in [down_count, 0] {
+        let work_count = count_work(|| {
+            for connection in &mut connections {
+                let mut messages = replica.drain_messages(connection);
+                messages.retain(|message| matches!(message, DirectorMessage::Renewal(_)));
+                assert_eq!(messages.len(), expected_count);
+            }
+        });
+        assert_eq!(work_count, 1 + expected_count);
+        replica.change_manifest(json!([{"op": "subscribe", "host": "h20", "track": "h21/audio"}]));
+    }
 }
