@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trackmesh_planner::{compute_host_loads, list_usable_renditions};
+use trackmesh_planner::{compute_budget_bps, list_usable_renditions};
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::limits::DELIVERY_DEADLINE;
 use trackmesh_protocol::manifest::HostRole;
@@ -253,27 +253,33 @@ pub(super) fn have_renditions_changed(
             })
 }
 
-/// Compares the capacities and link quality of `host` with the values that the planner last saw.
+/// Compares the capacities and link quality of a host with the values that the planner last saw.
+/// `get_load_bps` returns its planned load and reserve.
+///
+/// While those fit its budget, an estimate changes only costs, unless the session `needs_estimates`.
 pub(super) fn find_quality_change(
-    plan: &Plan,
-    host: HostId,
     planned: &HostMeasurement,
     current: &HostMeasurement,
+    needs_estimates: bool,
+    get_load_bps: impl FnOnce() -> u64,
 ) -> Option<PlanCause> {
-    let differs = |(old_bps, new_bps): (u64, u64)| {
-        let has_recovered = old_bps != new_bps && new_bps == current.uplink_limit_bps;
-        has_recovered || old_bps.abs_diff(new_bps) > old_bps / 100 * CAPACITY_CHANGE_PERCENT
-    };
-    if std::iter::zip(planned.get_capacities_bps(), current.get_capacities_bps()).any(differs) {
-        let loads = compute_host_loads(plan);
-        let load_bps = loads.get(&host).map_or(0, |load| load.planned_bps + load.reserve_bps);
-        let is_exceeded =
-            current.get_latest_uplink_bps() < load_bps || current.downlink_estimate_bps.is_some();
-        return Some(if is_exceeded {
-            PlanCause::CapacityExceeded
-        } else {
-            PlanCause::CapacityChanged
-        });
+    let mut capacities = std::iter::zip(planned.get_capacities_bps(), current.get_capacities_bps());
+    let has_large_change = (capacities.clone())
+        .any(|(old, new)| old.abs_diff(new) > old / 100 * CAPACITY_CHANGE_PERCENT);
+    // A measured uplink is its own limit, so this holds for each change of it.
+    let has_reached_limit =
+        capacities.any(|(old, new)| old != new && new == current.uplink_limit_bps);
+    if has_large_change || has_reached_limit {
+        let (load_bps, uplink_estimate_bps) = (get_load_bps(), current.get_latest_uplink_bps());
+        if uplink_estimate_bps < load_bps || current.downlink_estimate_bps.is_some() {
+            return Some(PlanCause::CapacityExceeded);
+        }
+        let uplink_limit_bps = current.uplink_limit_bps;
+        let latest =
+            HostMeasurement { uplink_limit_bps, uplink_estimate_bps, ..Default::default() };
+        if needs_estimates || compute_budget_bps(&latest) < load_bps {
+            return Some(PlanCause::CapacityChanged);
+        }
     }
     let has_changed = |(peer, new): (&HostId, &LinkMeasurement)| {
         planned.links.get(peer).is_some_and(|old| {
@@ -281,5 +287,5 @@ pub(super) fn find_quality_change(
                 || old.loss_permille.abs_diff(new.loss_permille) > LOSS_CHANGE_PERMILLE
         })
     };
-    current.links.iter().any(has_changed).then_some(PlanCause::LinkQualityChanged)
+    (has_large_change || current.links.iter().any(has_changed)).then_some(PlanCause::CostChanged)
 }

@@ -42,7 +42,7 @@ pub(super) enum PlanCause {
     ManifestChanged,
     /// A capacity may no longer carry the plan.
     CapacityExceeded,
-    /// An uplink estimate changed, and still carries its planned load and reserve.
+    /// An uplink estimate still carries its load, but a budget or a degraded subscription depends on it.
     CapacityChanged,
     /// The encoder of one rendition started, stopped or changed its bitrate, or a crop changed.
     RenditionsChanged,
@@ -52,7 +52,8 @@ pub(super) enum PlanCause {
     LinkLost,
     /// A cut has lasted long enough for the planner to see it.
     LinkCut,
-    LinkQualityChanged,
+    /// A link's quality changed, or an uplink estimate on which no subscription depends.
+    CostChanged,
 }
 
 impl PlanCause {
@@ -70,7 +71,7 @@ impl PlanCause {
             Self::RouteRetirable => (PlanPriority::Routine, 200),
             // If the cause is a failed host, its neighbors confirm that within the delay.
             Self::LinkLost => (PlanPriority::Failure, 1000),
-            Self::LinkQualityChanged => (PlanPriority::Routine, 2000),
+            Self::CostChanged => (PlanPriority::Routine, 2000),
         };
         (priority, Duration::from_millis(delay_ms))
     }

@@ -1,8 +1,11 @@
 //! Dispatches the events of one session to liveness, planning and edit settlement.
 
+use std::cell::OnceCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trackmesh_planner::{HostLoad, compute_host_loads};
 use trackmesh_protocol::control::HostReport;
 use trackmesh_protocol::ids::{HostId, RouteId};
 use trackmesh_protocol::measurement::HostMeasurement;
@@ -37,6 +40,8 @@ pub(super) struct SessionLeader {
     uncommitted: Option<Arc<Session>>,
     /// The manifest version of the latest planner run.
     planned_version: u64,
+    /// Those of the committed plan.
+    loads: OnceCell<BTreeMap<HostId, HostLoad>>,
     hosts: HostTrackers,
     edits: EditSettlement,
     incidents: IncidentBatch,
@@ -51,6 +56,7 @@ impl SessionLeader {
         let mut leader = Self {
             uncommitted: None,
             planned_version: 0,
+            loads: OnceCell::new(),
             hosts: HostTrackers::new(),
             edits: EditSettlement::new(now, &session),
             incidents: IncidentBatch::new(now),
@@ -79,6 +85,9 @@ impl SessionLeader {
         }
         if !Arc::ptr_eq(&previous.members, &self.session.members) {
             self.synchronize_members(now);
+        }
+        if !Arc::ptr_eq(&previous.plan, &self.session.plan) {
+            self.loads.take();
         }
         if previous.plan.version != self.session.plan.version {
             self.schedule.handle_commit();
@@ -240,7 +249,14 @@ impl SessionLeader {
     }
 
     fn handle_measurement(&mut self, now: MonotonicTime, id: HostId, measurement: HostMeasurement) {
-        let link_gained_cause = self.select_release_cause(PlanCause::LinkQualityChanged);
+        let link_gained_cause = self.select_release_cause(PlanCause::CostChanged);
+        // A session without routes may be a connection test, whose runs only save the estimates.
+        let needs_estimates = link_gained_cause == PlanCause::CapacityReleased
+            || self.session.plan.streams.is_empty();
+        let get_load_bps = || {
+            let loads = self.loads.get_or_init(|| compute_host_loads(&self.session.plan));
+            loads.get(&id).map_or(0, |load| load.planned_bps + load.reserve_bps)
+        };
         let Some(host) = self.hosts.get_mut(&id) else { return };
         if host.measurement.as_ref().is_some_and(|latest| latest.sequence > measurement.sequence) {
             return;
@@ -260,7 +276,7 @@ impl SessionLeader {
                     })
                     .map(|_| PlanCause::RenditionsChanged),
                 planned.and_then(|planned| {
-                    find_quality_change(&self.session.plan, id, planned, &measurement)
+                    find_quality_change(planned, &measurement, needs_estimates, get_load_bps)
                 }),
             ];
             causes.into_iter().flatten().for_each(|cause| self.schedule.request_run(now, cause));

@@ -27,6 +27,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 struct ScriptedHost {
     connection: HostConnection,
     has_director_link: bool,
+    uplink_limit_bps: u64,
     uplink_estimate_bps: u64,
     unconfirmed_uplink_bps: Option<u64>,
     /// A host that reports one relays only its own subscriptions.
@@ -90,7 +91,7 @@ impl ScriptedHost {
         }
         self.report_at = now + REPORT_INTERVAL;
         let measurement = HostReport::Measurement(HostMeasurement {
-            uplink_limit_bps: 10_000_000,
+            uplink_limit_bps: self.uplink_limit_bps,
             uplink_estimate_bps: self.uplink_estimate_bps,
             unconfirmed_uplink_bps: self.unconfirmed_uplink_bps,
             downlink_estimate_bps: self.downlink_estimate_bps,
@@ -151,6 +152,7 @@ impl Cluster {
                 .connect_host(&Hello { intent, ..create_join(index, 0) })
                 .unwrap(),
             has_director_link: true,
+            uplink_limit_bps: 10_000_000,
             uplink_estimate_bps: 10_000_000,
             unconfirmed_uplink_bps: None,
             downlink_estimate_bps: None,

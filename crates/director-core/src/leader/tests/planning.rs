@@ -189,10 +189,53 @@ fn list_planned_sessions(uplink_bps: u64, delay_ms: u64) -> [SessionId; 2] {
     [(); 2].map(|()| cluster.poll_plan_job().unwrap().session.id)
 }
 
+fn get_load_bps(cluster: &Cluster, index: u32) -> u64 {
+    let loads = trackmesh_planner::compute_host_loads(&cluster.replica.get_session().plan);
+    loads[&HostId(index)].planned_bps + loads[&HostId(index)].reserve_bps
+}
+
+/// Reports a measured uplink, which is its own limit. Returns whether that starts a run at once.
+fn report_measured_uplink(cluster: &mut Cluster, index: u32, uplink_bps: u64) -> bool {
+    let host = cluster.get_host(index);
+    (host.uplink_limit_bps, host.uplink_estimate_bps) = (uplink_bps, uplink_bps);
+    host.report_at = MonotonicTime::MIN;
+    let run_count = cluster.planner_run_count;
+    cluster.advance_ms(STEP_MS);
+    cluster.planner_run_count > run_count
+}
+
+#[test]
+fn estimates_that_carry_their_load_share_a_run_and_small_changes_start_none() {
+    for (step_bps, expected_count) in [(2_000, 0), (50_000, 1)] {
+        let mut cluster = Cluster::new(4);
+        let run_count = cluster.planner_run_count;
+        for step in 1..=100 {
+            report_measured_uplink(&mut cluster, step % 4, 10_000_000 + u64::from(step) * step_bps);
+        }
+        cluster.advance_ms(10_000);
+        assert_eq!(cluster.planner_run_count - run_count, expected_count, "step_bps={step_bps}");
+    }
+}
+
+#[test]
+fn an_estimate_is_planned_at_once_if_its_budget_is_exceeded_or_a_subscription_is_degraded() {
+    let mut cluster = Cluster::new(2);
+    let load_bps = get_load_bps(&cluster, 0);
+    // The budget equals the load near 105%. The second and the last step are below 4%.
+    let steps = [(107, false, 1), (103, true, 0), (50, true, 0), (103, true, 0), (107, true, 1)];
+    for (percent, is_immediate, served_count) in steps {
+        let has_run = report_measured_uplink(&mut cluster, 0, load_bps * percent / 100);
+        cluster.advance_ms(3000);
+        let result = (has_run, cluster.count_served_subscriptions());
+        assert_eq!(result, (is_immediate, served_count), "percent={percent}");
+    }
+}
+
 #[test]
 fn only_an_estimate_below_the_planned_load_is_planned_before_a_change() {
     assert_eq!(list_planned_sessions(10_000, 1), [SESSION_ID, SessionId(1)]);
-    assert_eq!(list_planned_sessions(9_000_000, 1), [SessionId(1), SESSION_ID]);
+    let uplink_bps = get_load_bps(&Cluster::new(3), 0) + 1;
+    assert_eq!(list_planned_sessions(uplink_bps, 1), [SessionId(1), SESSION_ID]);
 }
 
 #[test]
