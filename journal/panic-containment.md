@@ -54,3 +54,8 @@ After a failure, the leader plans without upgrades, optimization and retries, wh
 An invalid delta, which used to leave the session without plans, takes the same path.
 
 A cancellation unwinds at the same counter. That replaces five checks, each of which left a partial result.
+
+## Memory
+
+A host's resident size rose by 4 MiB or more with this round's changes. In a `real-show` of 12 hosts, its private memory was 12.4 MiB before and 11.7 to 13.0 after, in four hosts each.
+The rise is all in mapped pages of the executable, which the processes of a machine share. Its code grew from 67 to 82 MB; unwinding is the likely cause, but was not isolated.
