@@ -12,20 +12,23 @@ impl Draft<'_> {
     /// Returns whether `host` is now in the tree, or will fit after a retirement.
     pub fn prepare_insertion(&mut self, stream: StreamIndex, host: HostIndex) -> bool {
         let node = Node::new_detached(host, true, false);
-        let search = |draft: &mut Self| {
-            draft.failed_releases.clear();
-            let mut releases = (0..=1).map(|depth| Release { depth, ..Release::STAGED });
-            releases.any(|release| draft.insert_by_moving_edges(stream, node, release))
-                || draft.insert_without_rationing(stream, node)
-                || draft.insert_by_rebuilding_other_tree(stream, node)
-                || draft.insert_by_sharing_reserve(stream, node)
-                || draft.insert_by_relieving_publisher(stream, node)
-        };
+        let search = |draft: &mut Self| draft.search_insertion(stream, node);
         // The tree with `host` may fit although another tree of the search does not.
         self.prepare_edit(search, |draft| {
             draft.streams[stream].tree.find_index(host).is_some()
                 || draft.insert_subscriber(stream, host, true)
         })
+    }
+
+    /// Adds `node` by moves and rebuilds of any trees. Call it while `ignores_transitions` holds.
+    pub fn search_insertion(&mut self, stream: StreamIndex, node: Node) -> bool {
+        self.failed_releases.clear();
+        let mut releases = (0..=1).map(|depth| Release { depth, ..Release::STAGED });
+        releases.any(|release| self.insert_by_moving_edges(stream, node, release))
+            || self.insert_without_rationing(stream, node)
+            || self.insert_by_rebuilding_other_tree(stream, node)
+            || self.insert_by_sharing_reserve(stream, node)
+            || self.insert_by_relieving_publisher(stream, node)
     }
 
     /// Makes room for a backup of `host`, which this run or a later one assigns. Returns false if
@@ -183,7 +186,7 @@ impl Draft<'_> {
     }
 
     /// Replaces the tree with `nodes`, unless that takes a supplier above its budget.
-    fn adopt_tree(&mut self, stream: StreamIndex, nodes: &[Node]) -> bool {
+    pub fn adopt_tree(&mut self, stream: StreamIndex, nodes: &[Node]) -> bool {
         let tree = &self.streams[stream].tree;
         let changed = nodes.iter().filter(|node| tree.find_node(node.host) != Some(**node));
         let suppliers =

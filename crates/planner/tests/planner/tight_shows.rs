@@ -137,7 +137,7 @@ fn check_return_after_dips(seed: u64) -> Option<bool> {
     Some(is_at_targets(&session))
 }
 
-/// The search for a packing is bounded, and misses that of about 1% of these shows.
+/// The search for a packing is bounded, and misses that of under 1% of these shows.
 #[test]
 fn nearly_every_show_that_fits_returns_to_its_targets_after_dips() {
     let results = select_seeds().filter_map(|seed| Some((seed, check_return_after_dips(seed)?)));
@@ -148,7 +148,7 @@ fn nearly_every_show_that_fits_returns_to_its_targets_after_dips() {
 #[test]
 #[should_panic(expected = "a subscription stays downgraded")]
 fn known_issue_a_packing_of_full_uplinks_is_not_found_again_after_a_dip() {
-    assert_eq!(check_return_after_dips(970), Some(true), "a subscription stays downgraded");
+    assert_eq!(check_return_after_dips(997), Some(true), "a subscription stays downgraded");
 }
 
 #[test]
