@@ -101,9 +101,11 @@ fn check_replies(run: &Run, result: &EditResult, findings: &mut Findings) {
     }
 }
 
-/// Returns whether the verdict is `indeterminate` and names the delivering host, and its process was
-/// superseded or removed by then, or it had failed or had yet to join a restored group, and cannot
-/// have learned of the verdict at `delivery`.
+/// Returns whether the verdict is `indeterminate` and names the delivering host, and one of these holds:
+///
+/// - A superseded process of the publisher sent the frame, and its delivery preceded the verdict.
+/// - The host's process was superseded or removed by then.
+/// - The host had failed or had yet to join a restored group, and cannot have learned of the verdict.
 fn is_exposed(
     analysis: &Analysis,
     delivery: &Delivery,
@@ -123,8 +125,14 @@ fn is_exposed(
                     && (restore.completed_us..delivery.time_us).contains(&time_us)
             })
     };
+    let is_from_superseded_publisher = delivery.capture_index.is_some_and(|index| {
+        let capture = &analysis.run.tracks[&delivery.frame.track].captures[index];
+        capture.superseded_timestamps_us.contains(&delivery.frame.timestamp_us)
+            && capture.frame.timestamp_us != Some(delivery.frame.timestamp_us)
+    });
     reply.filter(|_| is_named).is_some_and(|reply| {
         is_superseded
+            || (is_from_superseded_publisher && delivery.time_us < reply.time_us)
             || (analysis.run.find_restores(analysis.run.hosts[&host].session))
                 .any(|restore| restore.completed_us <= reply.time_us && has_not_joined(restore))
             || analysis.run.removal_times.get(&host).is_some_and(|time_us| *time_us < reply.time_us)

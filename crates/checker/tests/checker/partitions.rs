@@ -19,10 +19,14 @@ fn add_partition(run: &mut Fixture, isolated: &[HostIndex], period_ms: Range<i64
 
 /// A blank applies from 6 s. `LEAF` delivers the old process's frames without it until `end_ms`.
 fn build_leaking_run(verdict: EditVerdict, end_ms: i64) -> Fixture {
+    build_leaking_run_with_edit_time(verdict, 5500, end_ms)
+}
+
+fn build_leaking_run_with_edit_time(verdict: EditVerdict, edit_ms: i64, end_ms: i64) -> Fixture {
     let mut run = Fixture::new();
-    run.add_edit(BLANK_ID, (5500, 6000), EditEffect::RemovePayload, verdict);
+    run.add_edit(BLANK_ID, (edit_ms, 6000), EditEffect::RemovePayload, verdict);
     run.add_event(
-        5600,
+        edit_ms + 100,
         Event::ExposedHostsListed { command: BLANK_ID as u32, hosts: [LEAF].into() },
     );
     for (host, start_ms) in [(RELAY, 6000), (LEAF, end_ms)] {
@@ -113,6 +117,44 @@ fn an_accepted_edit_binds_a_superseded_process() {
     let unnamed = Event::ExposedHostsListed { command: BLANK_ID as u32, hosts: [].into() };
     indeterminate.add_event(6000, unnamed);
     indeterminate.assert_violates(Rule::P4, r#"host="leaf""#);
+}
+
+/// `LEAF` is connected, and delivers one frame without the blank, at 6,050 ms.
+#[test]
+fn only_a_named_host_may_deliver_a_superseded_publishers_frame_before_an_indeterminate_verdict() {
+    for (verdict, edit_ms, named_host, is_superseded, is_violated) in [
+        (build_indeterminate(), 6030, LEAF, true, false),
+        (build_indeterminate(), 6010, LEAF, true, true),
+        (build_indeterminate(), 6030, RELAY, true, true),
+        (build_indeterminate(), 6030, LEAF, false, true),
+        (build_accepted(), 6030, LEAF, true, true),
+    ] {
+        let mut run = build_leaking_run_with_edit_time(verdict, edit_ms, 6040);
+        let command = BLANK_ID as u32;
+        run.add_event(6200, Event::ExposedHostsListed { command, hosts: [named_host].into() });
+        run.add_fault(FaultScope::Replacement(PUBLISHER), 4000..8000);
+        // Both processes get the frame, and each assigns its own timestamp.
+        let old_timestamp_us = to_timestamp(6000) + 1;
+        let old_frame = PublishedFrame {
+            track: VIDEO,
+            frame: 150,
+            timestamp_us: Some(old_timestamp_us),
+            keyframe: true,
+            payload_bytes: 5000,
+        };
+        run.add_event(6000, Event::SupersededFramePublished(old_frame));
+        if is_superseded {
+            run.alter_deliveries(LEAF_VIDEO, 6000..6040, |_, frame| {
+                frame.timestamp_us = old_timestamp_us
+            });
+        }
+        let violations = run.build_report().violations;
+        assert_eq!(
+            violations.iter().any(|violation| violation.rule == Rule::P4),
+            is_violated,
+            "verdict={verdict:?} edit_ms={edit_ms} named_host={named_host} is_superseded={is_superseded}"
+        );
+    }
 }
 
 #[test]
