@@ -175,6 +175,8 @@ pub enum Signal {
     CopyRequest {
         is_needed: bool,
     },
+    /// To the parent: the sender or one of its descendants has skipped a video frame.
+    SkipReport,
 }
 
 /// What the sender has observed of a host, regardless of any stream.

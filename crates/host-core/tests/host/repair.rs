@@ -496,6 +496,37 @@ fn a_publisher_declines_a_lag_repair_only_while_its_queue_is_long() {
     }
 }
 
+/// Host 1 sends twice as many copies as the publisher, so a large frame leaves a queue there.
+#[test]
+fn a_relay_declines_a_lag_repair_only_while_its_queue_is_long() {
+    for (frame_bytes, expects_decline) in [(5000, false), (120_000, true)] {
+        let mut network = Network::with_uplink(5, 8_000_000);
+        network.set_route(&[(1, 0, None), (2, 1, None), (3, 2, Some(1)), (4, 1, None)]);
+        network.publish_frames(30);
+        network.drop_rule = Box::new(|_, destination, length| destination == 2 && length > 200);
+        network.publish_frames(3);
+        network.publish_frame(None, true, &vec![0; frame_bytes]).unwrap();
+        network.publish_frames(9);
+        let has_declined = network.get_counters(1).declined_outputs > 0;
+        assert_eq!(has_declined, expects_decline, "frame_bytes={frame_bytes}");
+    }
+}
+
+/// The stream nearly fills the publisher's uplink, which takes seconds to drain a large frame's backlog.
+#[test]
+fn a_standing_queue_yields_to_newer_frames() {
+    let mut network = Network::with_links(5, 1_700_000, Duration::from_millis(45));
+    network.set_route(&[(1, 0, None), (2, 1, None), (3, 2, None), (4, 3, None)]);
+    for sequence in 0..150 {
+        let frame_bytes = if sequence == 30 { 55_000 } else { 6000 };
+        network.publish_frame(None, sequence % 30 == 0, &vec![0; frame_bytes]).unwrap();
+        network.advance_time(33);
+    }
+    network.advance_time(500);
+    let sequences = network.get_sequences(4);
+    assert!(sequences.ends_with(&Vec::from_iter(50..150)), "sequences={sequences:?}");
+}
+
 /// Only hosts 1 to 3 receive media from host 0. The other links to it time out after 450 ms or more.
 #[test]
 fn peers_without_media_from_a_failed_host_report_it_within_300_ms() {

@@ -32,6 +32,18 @@ pub(super) enum SendReason {
 }
 
 impl Endpoint {
+    /// Sends the `Video` messages that are queued now after newer ones, if they have not expired by then.
+    pub fn defer_queued_video(&mut self) {
+        for index in 0..self.links.len() {
+            if let Some(connection) =
+                self.links[index].as_mut().and_then(|link| link.connection.as_mut())
+            {
+                connection.queue.defer_video(|_| true);
+                self.reschedule_link(index);
+            }
+        }
+    }
+
     /// Appends the next datagrams for one destination to `buffer`.
     pub fn poll_transmit(&mut self, now: MonotonicTime, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let now = self.advance_clock(now);
