@@ -62,7 +62,7 @@ fn encode_message(route: &Route, message: &Message) -> Vec<u8> {
             let header =
                 FragmentHeader { stream, incarnation, segment, frame, index: 0, last, excess };
             let (encryptor, _) =
-                create_keyring(is_authentic).create_segment_key(route, segment, |_| false);
+                StreamKeys::default().create_segment_key(&mut create_keyring(is_authentic), std::iter::empty(), segment);
             let payload = vec![if is_authentic { 0 } else { FORGED_BYTE }; length.into()];
             let ciphertext =
                 encryptor.encrypt_payload(frame, &frame_header.encode_metadata(), &payload);
@@ -130,7 +130,7 @@ fn start_stream(network: &mut Network) -> (Arc<Route>, Vec<Message>) {
         keyring.insert_joined_host(host, peer.public_key);
     }
     let segment = Segment {
-        keys: Some(keyring.create_segment_key(&route, 1, |_| true).1),
+        keys: Some(StreamKeys::default().create_segment_key(&mut keyring, route.iter_subscribers(), 1).1),
         route: route.clone(),
         incarnation,
         number: 1,

@@ -18,8 +18,10 @@ use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
 pub use crate::edit_log::{EditChange, EditPage, LogDigest, LogHead};
-pub use crate::encryption::{FrameDecryptor, FrameEncryptor, Keyring, SignedContent, WrappedKeys};
-pub use crate::segment::Segment;
+pub use crate::encryption::{
+    FrameDecryptor, FrameEncryptor, Keyring, SignedContent, StreamKeys, WrappedKeys,
+};
+pub use crate::segment::{Segment, SegmentDelta};
 
 const SIGNAL_TAG: u8 = 0;
 const SEGMENT_TAG: u8 = 1;
@@ -177,6 +179,7 @@ pub enum Signal {
     },
     /// To the parent: the sender or one of its descendants has skipped a video frame.
     SkipReport,
+    SegmentDelta(SegmentDelta),
 }
 
 /// What the sender has observed of a host, regardless of any stream.

@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
+use lz4_flex::block::{compress_with_dict, decompress_with_dict};
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::ids::{HostId, Incarnation};
 use trackmesh_protocol::route::Route;
@@ -37,4 +39,37 @@ pub struct Segment {
     pub publisher_delays_ms: Vec<u8>,
     /// `None` if the segment is idle.
     pub keys: Option<WrappedKeys>,
+}
+
+/// The message of a segment, compressed with that of its predecessor as the dictionary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentDelta {
+    pub incarnation: Incarnation,
+    pub number: u32,
+    pub message_bytes: u16,
+    /// An LZ4 block.
+    #[serde(with = "serde_bytes")]
+    pub block: Vec<u8>,
+}
+
+impl SegmentDelta {
+    /// `message` encodes `segment`. Returns `None` unless the delta has at most half its size, because
+    /// a receiver that lacks the predecessor loses a round trip.
+    pub fn compress_message(segment: &Segment, message: &[u8], predecessor: &[u8]) -> Option<Self> {
+        let Segment { incarnation, number, .. } = *segment;
+        let block = compress_with_dict(message, predecessor);
+        let message_bytes = message.len().try_into().ok()?;
+        (block.len() <= message.len() / 2).then_some(Self {
+            incarnation,
+            number,
+            message_bytes,
+            block,
+        })
+    }
+
+    /// The result is not authenticated.
+    pub fn decompress_message(&self, predecessor: &[u8]) -> Option<Bytes> {
+        let message = decompress_with_dict(&self.block, self.message_bytes.into(), predecessor);
+        message.ok().map(Bytes::from)
+    }
 }

@@ -10,6 +10,8 @@ use trackmesh_transport::compute_send_time;
 
 /// The share of its bitrate that new routes may add to each copy of a stream.
 const ROUTE_BITRATE_PERCENT: u64 = 50;
+/// Bounds the wait of a new subscriber or a repaired tree, whatever the size of a segment.
+const MAX_ROUTE_INTERVAL: Duration = Duration::from_millis(300);
 /// The share of the uplink that redundant copies may take.
 const REDUNDANCY_UPLINK_PERCENT: u32 = 3;
 /// The time for which an unused share of the uplink accumulates.
@@ -28,7 +30,8 @@ impl RoutePacer {
     pub fn record_segment(&mut self, now: MonotonicTime, route: &Route, segment_bytes: usize) {
         if self.latest.is_none_or(|(id, _)| id != route.id) {
             let segment_bps = route.wire_bitrate_bps() / 100 * ROUTE_BITRATE_PERCENT;
-            self.latest = Some((route.id, now + compute_send_time(segment_bytes, segment_bps)));
+            let interval = compute_send_time(segment_bytes, segment_bps).min(MAX_ROUTE_INTERVAL);
+            self.latest = Some((route.id, now + interval));
         }
     }
 

@@ -5,33 +5,14 @@ use std::collections::BTreeMap;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use ring::hmac;
-use serde::{Deserialize, Serialize};
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::keys::{PrivateKey, PublicKey, Signature};
-use trackmesh_protocol::route::Route;
-
-use super::frame_cipher::{BaseKey, FrameDecryptor, FrameEncryptor};
-use crate::segment::Segment;
 
 /// What a signature covers, so that one of either kind is invalid for the other.
 #[derive(Clone, Copy)]
 pub enum SignedContent {
     Segment,
     EditLogHead,
-}
-
-/// The key of one segment's frames.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct WrappedKeys {
-    /// Random, so that no pad repeats, even if a restore repeats an incarnation.
-    #[serde(with = "serde_bytes")]
-    pub salt: [u8; 16],
-    /// The subscribers of the route that get no key.
-    pub excluded_hosts: Vec<HostId>,
-    /// For each other subscriber in the route's order, the key XOR the HMAC of `salt` under the
-    /// pairwise key. The segment's signature authenticates them.
-    #[serde(with = "serde_bytes")]
-    pub ciphertexts: Vec<u8>,
 }
 
 struct KnownHost {
@@ -105,48 +86,17 @@ impl Keyring {
         Some(public_key.verify_signature(&self.add_context(content, message), signature))
     }
 
-    /// Creates the key of the segment `number`, for the joined subscribers that pass `is_reader`.
-    pub fn create_segment_key(
-        &mut self,
-        route: &Route,
-        number: u32,
-        is_reader: impl Fn(HostId) -> bool,
-    ) -> (FrameEncryptor, WrappedKeys) {
-        let base_key: BaseKey = self.random.random();
-        let mut keys = WrappedKeys { salt: self.random.random(), ..WrappedKeys::default() };
-        for host in route.iter_subscribers() {
-            let may_read = is_reader(host) && self.find_joined_key(host).is_some();
-            match may_read.then(|| self.apply_pad(host, &keys.salt, &base_key)).flatten() {
-                Some(ciphertext) => keys.ciphertexts.extend(ciphertext),
-                None => keys.excluded_hosts.push(host),
-            }
-        }
-        (FrameEncryptor::new(number, &base_key), keys)
+    pub(super) fn generate_random_bytes(&mut self) -> [u8; 16] {
+        self.random.random()
     }
 
-    /// Returns `None` if the authentic `segment` has no key for `local_host`.
-    pub fn unwrap_segment_key(
-        &mut self,
-        segment: &Segment,
-        local_host: HostId,
-    ) -> Option<FrameDecryptor> {
-        let WrappedKeys { salt, excluded_hosts, ciphertexts } = segment.keys.as_ref()?;
-        let readers = segment.route.iter_subscribers().filter(|it| !excluded_hosts.contains(it));
-        let (_, ciphertext) =
-            readers.zip(ciphertexts.as_chunks().0).find(|(host, _)| *host == local_host)?;
-        let base_key = self.apply_pad(segment.route.publisher(), salt, ciphertext)?;
-        Some(FrameDecryptor::new(segment.number, &base_key))
-    }
-
-    /// Wraps `key` for `peer`, or unwraps one from it.
-    fn apply_pad(&mut self, peer: HostId, salt: &[u8], key: &BaseKey) -> Option<BaseKey> {
+    /// Returns the key that only this host and `peer` can derive.
+    pub(super) fn find_pairwise_key(&mut self, peer: HostId) -> Option<&hmac::Key> {
         let KnownHost { public_key, pairwise_key, .. } = self.hosts.get_mut(&peer)?;
-        let pairwise_key = pairwise_key.get_or_insert_with(|| {
+        Some(pairwise_key.get_or_insert_with(|| {
             let context = format!("track keys/{}", self.session);
             self.private_key.derive_pairwise_key(*public_key, &context)
-        });
-        let pad = hmac::sign(pairwise_key, salt);
-        Some(std::array::from_fn(|index| key[index] ^ pad.as_ref()[index]))
+        }))
     }
 
     fn add_context(&self, content: SignedContent, message: &[u8]) -> Vec<u8> {

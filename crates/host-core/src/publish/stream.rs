@@ -171,7 +171,12 @@ impl PublishedStream {
                 || now - *last_frame_at > SEGMENT_IDLE_TIME
         });
         let (segment, last_frame_at) = self.segment.get_or_insert_with(|| {
-            let (key, keys) = SegmentKey::new(&mut relay.delivery, route, self.next_segment);
+            let (key, keys) = SegmentKey::new(
+                &mut relay.delivery,
+                route,
+                self.next_segment,
+                self.segment_key.take(),
+            );
             self.segment_key = Some(key);
             let segment = Segment {
                 route: route.clone(),
@@ -188,8 +193,8 @@ impl PublishedStream {
                 publisher_delays_ms: measure_publisher_delays(links, route),
             };
             self.next_segment += 1;
-            let segment_bytes = send_segment(links, relay, frame.captured_at, &segment);
-            self.routes.pacer.record_segment(now, route, segment_bytes);
+            send_segment(links, relay, frame.captured_at, &segment);
+            self.routes.pacer.record_segment(now, route, relay.get_segment_bytes(route.stream));
             (segment, now)
         });
         *last_frame_at = now;
@@ -346,11 +351,9 @@ fn send_segment(
     relay: &mut Relay,
     started_at: MonotonicTime,
     segment: &Segment,
-) -> usize {
+) {
     let body = encode_segment(segment, &mut relay.delivery.keyring);
-    let segment_bytes = body.len();
     send_message(links, relay, started_at, PeerMessage::Segment(segment.clone()), body);
-    segment_bytes
 }
 
 /// Passes `decoded`, the content of `body`, to this host's own relay.

@@ -51,7 +51,11 @@ impl Subscriber {
         let endpoint = Endpoint::new(config, NOW);
         let events = EventSink { trace_enabled: true, ..EventSink::default() };
         let (mut segment, mut keyring) = (build_segment(), create_keyring(PARENT));
-        let (encryptor, keys) = keyring.create_segment_key(&segment.route, 0, |_| true);
+        let (encryptor, keys) = StreamKeys::default().create_segment_key(
+            &mut keyring,
+            segment.route.iter_subscribers(),
+            0,
+        );
         segment.keys = Some(keys);
         let relay = Relay::new(NOW, create_keyring(LOCAL_HOST));
         let mut subscriber = Self { relay, endpoint, events, encryptor };

@@ -29,6 +29,7 @@ mod repair;
 mod restarted_subscriber;
 mod scheduling;
 mod session;
+mod signaling;
 mod stage;
 mod subscriptions;
 mod switches;

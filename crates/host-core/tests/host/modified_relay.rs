@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use trackmesh_host_core::message::{PeerMessage, decode_message};
+use trackmesh_host_core::message::{PeerMessage, Signal, decode_message};
 use trackmesh_protocol::ids::Incarnation;
 use trackmesh_transport::{
     Endpoint, EndpointConfig, MessageClass, OutboundMessage, TransportEvent,
@@ -19,7 +19,7 @@ pub struct ModifiedRelay {
     child: usize,
     endpoint: Endpoint,
     pub alteration: Alteration,
-    /// What host 0 has sent, without the encryption of the link.
+    /// What host 0 has sent, without the encryption of the link and with each segment decompressed.
     pub received: Vec<Bytes>,
 }
 
@@ -86,9 +86,20 @@ impl ModifiedRelay {
         }
     }
 
+    pub fn find_segment(&self, number: u32) -> &Bytes {
+        let is_match = |body: &&Bytes| matches!(decode_message(body), Some(PeerMessage::Segment(it)) if it.number == number);
+        self.received.iter().find(is_match).unwrap()
+    }
+
     fn forward_messages(&mut self, network: &Network) {
         while let Some(event) = self.endpoint.poll_event() {
-            let TransportEvent::Message(message) = event else { continue };
+            let TransportEvent::Message(mut message) = event else { continue };
+            if let Some(PeerMessage::Signal(_, Signal::SegmentDelta(delta))) =
+                decode_message(&message.body)
+            {
+                let base = self.find_segment(delta.number - 1);
+                message.body = delta.decompress_message(base).unwrap();
+            }
             let decoded = decode_message(&message.body).unwrap();
             let class = match decoded {
                 _ if message.peer != network.get_host_id(0) => continue,

@@ -17,8 +17,9 @@ const AUDIO_BYTES: usize = 160;
 /// Hosts 1 and 2 are children of the publisher, and 3 is a child of 1.
 const TREE: [(usize, u8, Option<u8>); 3] = [(1, 0, None), (2, 0, None), (3, 1, Some(2))];
 
-fn start_voice(uplink_bps: u64, tree: &[(usize, u8, Option<u8>)]) -> Network {
-    let mut network = Network::with_uplink(4, uplink_bps);
+pub fn start_voice(uplink_bps: u64, tree: &[(usize, u8, Option<u8>)]) -> Network {
+    let host_count = (tree.len() + 1).max(4);
+    let mut network = Network::with_uplink(host_count, uplink_bps);
     let (kind, bitrate_bps) = (TrackKind::Audio, 64_000);
     let track = Operation::AddTrack { track: TRACK.into(), kind, bitrate_bps, renditions: vec![] };
     let subscriptions = tree.iter().map(|(index, ..)| Operation::Subscribe {
@@ -31,7 +32,7 @@ fn start_voice(uplink_bps: u64, tree: &[(usize, u8, Option<u8>)]) -> Network {
     });
     let operations: Arc<[_]> = [track].into_iter().chain(subscriptions).collect();
     network.manifest = Arc::new(network.manifest.apply_operations(&operations).unwrap());
-    for index in 0..4 {
+    for index in 0..host_count {
         let operations = operations.clone();
         network.send_update(index, SessionUpdate::ManifestChanged { version: 2, operations });
     }
@@ -40,7 +41,7 @@ fn start_voice(uplink_bps: u64, tree: &[(usize, u8, Option<u8>)]) -> Network {
     network
 }
 
-fn set_route(network: &mut Network, tree: &[(usize, u8, Option<u8>)]) {
+pub fn set_route(network: &mut Network, tree: &[(usize, u8, Option<u8>)]) {
     let route = Route {
         stream: StreamId { track: network.manifest.find_track(TRACK).unwrap(), rendition: 0 },
         manifest_version: 2,
@@ -53,7 +54,7 @@ fn set_route(network: &mut Network, tree: &[(usize, u8, Option<u8>)]) {
     network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
 }
 
-fn publish_audio(network: &mut Network, frame_count: usize, is_silent: bool) {
+pub fn publish_audio(network: &mut Network, frame_count: usize, is_silent: bool) {
     let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
     let annotations = FrameAnnotations { is_silent, ..Default::default() };
     for _ in 0..frame_count {

@@ -37,3 +37,9 @@ fn build_rolling_scenario(operations: &[&str]) -> String {
 fn a_rolling_setup_of_a_voice_costs_its_publisher_no_video_frame() {
     ensure_no_missed_frame(&build_rolling_scenario(&["subscribe"]), 1).unwrap();
 }
+
+/// Each unsubscription changes the key at once, so these segments cannot be spaced.
+#[test]
+fn a_rolling_unsubscription_from_a_voice_costs_its_publisher_no_video_frame() {
+    ensure_no_missed_frame(&build_rolling_scenario(&["subscribe", "unsubscribe"]), 1).unwrap();
+}
