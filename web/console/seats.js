@@ -118,5 +118,13 @@ export function buildSeatSwap(manifest, first, second) {
     if (!isEqual(previous, entries))
       operations.push({ op: "set_scene", name, scene: { hosts: Object.fromEntries(entries) } });
   }
+  // This follows `set_scene`, or `leave_scene` would end the current scene.
+  const [isFirstOnScene, isSecondOnScene] = [first, second].map((host) =>
+    Boolean(manifest.hosts_on_scene?.includes(host)),
+  );
+  if (isFirstOnScene !== isSecondOnScene) {
+    const host = isFirstOnScene ? first : second;
+    operations.push({ op: "enter_scene", host: swapHost(host) }, { op: "leave_scene", host });
+  }
   return [...[...trackAdditions.values()].flat(), ...operations];
 }

@@ -69,6 +69,7 @@ export interface Manifest {
   subscriptions: Subscription[];
   scenes: Record<string, Scene>;
   current_scene: string | null;
+  hosts_on_scene?: string[];
   hosts_in_break?: string[];
   session_in_break?: boolean;
 }

@@ -272,6 +272,7 @@ impl NameIndex {
             Operation::AddHost { host, .. } => self.hosts.declare_name("host", host)?,
             Operation::UpdateHost { host, .. }
             | Operation::RemoveHost { host }
+            | Operation::EnterScene { host }
             | Operation::LeaveScene { host } => {
                 self.resolve_host(host);
             }

@@ -107,6 +107,10 @@ pub enum Operation {
     TakeScene {
         name: String,
     },
+    /// Records that the host shows a scene, as in another host's seat. Its subscriptions and layout stay.
+    EnterScene {
+        host: String,
+    },
     /// Records that the host no longer shows a scene. Its subscriptions and layout stay.
     LeaveScene {
         host: String,

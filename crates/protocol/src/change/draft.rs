@@ -95,6 +95,7 @@ impl<'a> Draft<'a> {
             Operation::SetScene { name, scene } => self.set_scene(name, scene),
             Operation::RemoveScene { name } => self.remove_scene(name),
             Operation::TakeScene { name } => self.take_scene(name),
+            Operation::EnterScene { host } => self.enter_scene(host),
             Operation::LeaveScene { host } => self.leave_scene(host),
             Operation::StartBreak { host } => self.set_break(host.as_deref(), true),
             Operation::EndBreak { host } => self.set_break(host.as_deref(), false),

@@ -101,6 +101,12 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
+    pub fn enter_scene(&mut self, host: &str) -> Result {
+        let id = self.resolve_host(host)?;
+        self.manifest.hosts_on_scene.get_or_insert_default().insert(id);
+        Ok(())
+    }
+
     pub fn leave_scene(&mut self, host: &str) -> Result {
         let id = self.resolve_host(host)?;
         let Manifest { scenes, current_scene, hosts_on_scene, .. } = &mut self.manifest;

@@ -51,6 +51,7 @@ impl SizeValidator {
         match operation {
             Operation::AddHost { host, .. }
             | Operation::UpdateHost { host, .. }
+            | Operation::EnterScene { host }
             | Operation::LeaveScene { host }
             | Operation::RemoveHost { host } => self.validate_name("host", host),
             Operation::StartBreak { host } | Operation::EndBreak { host } => {

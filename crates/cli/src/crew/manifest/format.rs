@@ -195,6 +195,7 @@ fn describe_operation(operation: &Operation) -> String {
         Operation::SetLayout { host, .. } => format!("set the layout of {host}"),
         Operation::SetScene { name, .. } => format!("set scene {name}"),
         Operation::RemoveScene { name } => format!("remove scene {name}"),
+        Operation::EnterScene { host } => format!("put {host} on a scene"),
         Operation::LeaveScene { host } => format!("take {host} off its scene"),
         Operation::StartBreak { host } => {
             format!("take the audio of {} off air", host.as_deref().unwrap_or("all hosts"))

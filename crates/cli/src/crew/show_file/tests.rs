@@ -307,8 +307,7 @@ fn an_export_escapes_the_control_characters_of_a_label() {
 }
 
 #[test]
-#[should_panic(expected = "the file has emptied the guest's broadcast")]
-fn known_issue_a_file_empties_a_guest_who_was_swapped_into_an_earlier_scene() {
+fn a_file_keeps_the_broadcast_of_a_guest_who_was_swapped_into_an_earlier_scene() {
     let build_text = |player: &str| {
         format!(
             r#"
@@ -328,6 +327,8 @@ fn known_issue_a_file_empties_a_guest_who_was_swapped_into_an_earlier_scene() {
         {"op": "subscribe", "host": "guest", "track": "mc/voice", "bus": "program"},
         {"op": "unsubscribe", "host": "aoi", "track": "mc/voice"},
         {"op": "set_scene", "name": "opening", "scene": scene},
+        {"op": "enter_scene", "host": "guest"},
+        {"op": "leave_scene", "host": "aoi"},
     ]))
     .unwrap();
     let swapped = manifest.apply_operations(&swap).unwrap();
