@@ -4,7 +4,7 @@ import { findSubscription, getPublisher } from "./analysis.js";
 import { isEqual } from "./layout-merge.js";
 
 /** @import { HistoryEntry, Manifest, Operation, Scene, Subscription } from "./types.js" */
-/** @typedef {HistoryEntry & {isOwn: boolean}} RecentChange One that was saved since the tab opened. */
+/** @typedef {HistoryEntry & {isOwn: boolean, precedesTab: boolean}} RecentChange */
 
 /**
  * Returns one value for all spellings that the director takes for one name.
@@ -21,7 +21,8 @@ export function foldName(name) {
 
 /**
  * Lists the layouts and subscriptions that others have saved since their host's last take, and that
- * a take of the scene `name` would replace. A layout has no `track`.
+ * a take of the scene `name` would replace. A layout has no `track`. What precedes the tab counts
+ * only for a host that shows a scene, so that the set-up of a show does not.
  *
  * @param {Manifest} manifest
  * @param {RecentChange[]} changes
@@ -33,7 +34,7 @@ export function listDiscardedChanges(manifest, changes, name) {
   const findSpelling = (text = "") => spellings.get(foldName(text));
   /** @type {Map<string, {host: string, track?: string}>} */
   const saved = new Map();
-  for (const { operations, isOwn } of changes) {
+  for (const { operations, isOwn, precedesTab } of changes) {
     for (const operation of operations) {
       const [host, track] = [findSpelling(operation.host), findSpelling(operation.track)];
       if (operation.op === "take_scene") {
@@ -47,7 +48,7 @@ export function listDiscardedChanges(manifest, changes, name) {
         (operation.op === "set_layout" || (track && operation.op.endsWith("subscribe")))
       ) {
         const key = JSON.stringify([host, track]);
-        if (isOwn) saved.delete(key);
+        if (isOwn || (precedesTab && !manifest.hosts_on_scene?.includes(host))) saved.delete(key);
         else saved.set(key, { host, track });
       }
     }

@@ -2,6 +2,7 @@
 
 import { ApiError, callApi, listSessions } from "./api.js";
 import { describeVerdict, formatList } from "./format.js";
+import { compactHistory } from "./history.js";
 import { showNotice } from "./notice.js";
 import { waitForRelease } from "./pointer-guard.js";
 import { sleep } from "../common/sleep.js";
@@ -20,7 +21,8 @@ const MEASUREMENT_INTERVAL_MS = 1000;
 const STALE_TIMEOUT_MS = 1500;
 /** A click answers what was on the screen this long before it. */
 const REACTION_TIME_MS = 400;
-const HISTORY_LENGTH = 100;
+/** The directors retain no more changes. */
+const MAX_HISTORY_LENGTH = 4096;
 const MAX_SAVE_ATTEMPTS = 20;
 /** Covers a change of replica. A later save would no longer be what the user expects. */
 const QUEUE_TIMEOUT_MS = 4000;
@@ -160,13 +162,13 @@ export class Session {
   async #fetchHistory(known, version) {
     const lastVersion = known.at(-1)?.version ?? 0;
     if (lastVersion === version) return known;
-    const path = `${this.#path}/history?limit=${HISTORY_LENGTH}`;
+    const path = `${this.#path}/history?limit=${MAX_HISTORY_LENGTH}`;
     if (lastVersion > 0) {
       const [first, ...added] = (await callApi(`${path}&after_version=${lastVersion - 1}`)).changes;
       if (first?.version === lastVersion && added.at(-1)?.version >= version)
-        return [...known, ...added].slice(-HISTORY_LENGTH);
+        return compactHistory([...known, ...added]);
     }
-    return (await callApi(path)).changes;
+    return compactHistory((await callApi(path)).changes);
   }
 
   /**
@@ -193,7 +195,7 @@ export class Session {
   }
 
   /**
-   * Lists the changes up to `manifest` that were saved since this tab first showed the session.
+   * Lists the changes up to `manifest`. Those from before this tab are its own if they are its token's.
    *
    * @param {Manifest} manifest
    * @returns {Promise<import("./conflicts.js").RecentChange[]>}
@@ -204,8 +206,14 @@ export class Session {
     });
     const ownVersions = new Set(this.#ownVersions.map(([, after]) => after));
     return history
-      .filter((entry) => entry.version > this.#firstVersion && entry.version <= version)
-      .map((entry) => ({ ...entry, isOwn: ownVersions.has(entry.version) }));
+      .filter((entry) => entry.version <= version)
+      .map((entry) => {
+        const precedesTab = entry.version <= this.#firstVersion;
+        const isOwn = precedesTab
+          ? entry.author === this.#tokenName
+          : ownVersions.has(entry.version);
+        return { ...entry, precedesTab, isOwn };
+      });
   }
 
   /**
@@ -218,7 +226,7 @@ export class Session {
    */
   async hasRecentConflict(manifest, maxAgeUs, isConflict) {
     const changes = await this.listRecentChanges(manifest);
-    const last = changes.findLast(({ operations }) => operations.some(isConflict));
+    const last = changes.findLast((it) => !it.precedesTab && it.operations.some(isConflict));
     return (
       last !== undefined &&
       !last.isOwn &&
@@ -310,7 +318,7 @@ export class Session {
       expected_version: expectedVersion,
       expected_created_at_us: this.#writeCreatedAtUs,
     });
-    this.#ownVersions = [...this.#ownVersions.slice(-HISTORY_LENGTH), [expectedVersion, version]];
+    this.#ownVersions.push([expectedVersion, version]);
     showNotice(`Saved as version ${version}`, "good");
   }
 

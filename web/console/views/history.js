@@ -3,6 +3,7 @@
 import { createElement } from "../../common/dom.js";
 import { createBox, createTable, renderChildren } from "../elements.js";
 import { formatDateTime, formatIdentifier, formatList } from "../format.js";
+import { COMPLETE_ENTRY_COUNT } from "../history.js";
 
 /** @import { HistoryEntry } from "../types.js" */
 
@@ -23,7 +24,7 @@ export function createHistoryView(session) {
   }
 
   function update() {
-    const entries = session.state.history.toReversed();
+    const entries = session.state.history.slice(-COMPLETE_ENTRY_COUNT).reverse();
     renderChildren(element, [entries[0]?.version, entries[0]?.timestamp_us], () => {
       const rows = entries.map((entry) => [
         entry.version,

@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { isSeatChange, listDiscardedChanges } from "../../console/conflicts.js";
+import { compactHistory } from "../../console/history.js";
 import { replaceSlotSource } from "../../console/layout-merge.js";
 import { buildSeatSwap, listAmbiguousTracks } from "../../console/seats.js";
 import { buildTalkOperations, findCrewMicrophone } from "../../console/talkback.js";
@@ -44,8 +45,31 @@ test("a take conflicts with what others have saved since the last take, and with
   assert.deepEqual(listTracks("other", { operations }), []);
   assert.deepEqual(listTracks("empty", { operations }, { operations, isOwn: true }), []);
   assert.deepEqual(listTracks("empty", { operations }, buildTake("empty")), []);
+  assert.deepEqual(listTracks("empty", { operations, precedesTab: true }), []);
+  manifest.hosts_on_scene = ["a"];
   subscription.bus = "monitor";
-  assert.deepEqual(listTracks("empty", { operations }), [undefined]);
+  assert.deepEqual(listTracks("empty", { operations, precedesTab: true }), [undefined]);
+
+  const talkback = ["subscribe", "unsubscribe"].map((op) => ({ op, host: "b", track: "a/voice" }));
+  let history = [buildTake("empty"), { operations }];
+  for (let count = 0; count < 1000; count++)
+    history = compactHistory([...history, { operations: talkback }]);
+  assert.equal(history.length, 103);
+  assert.deepEqual(listTracks("empty", ...history), [undefined]);
+});
+
+test("a swap gives the guest the scene that its seat still shows", () => {
+  const swapSeats = (hostsOnScene) =>
+    buildSeatSwap(
+      buildManifest(["a", "guest"], [], { hosts_on_scene: hostsOnScene }),
+      "guest",
+      "a",
+    );
+  assert.deepEqual(swapSeats(["a"]), [
+    { op: "enter_scene", host: "guest" },
+    { op: "leave_scene", host: "a" },
+  ]);
+  assert.deepEqual([swapSeats(["a", "guest"]), swapSeats(undefined)], [[], []]);
 });
 
 test("a swap is a seat change, and talkback is none", () => {
