@@ -5,13 +5,16 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use trackmesh_protocol::api::{ChangeRequest, ManifestView, SubscriptionView};
+use trackmesh_protocol::api::{ChangeRequest, HistoryEntry, ManifestView, SubscriptionView};
 use trackmesh_protocol::manifest::{Bus, HostRole, Quality, TrackKind};
 use trackmesh_protocol::name::find_spelling;
 use trackmesh_protocol::operation::Operation;
 
 use super::connection::Connection;
 use super::manifest::{ChangeOptions, format_change, submit_change, submit_derived_change};
+
+/// The directors retain no more changes.
+const MAX_HISTORY_LENGTH: usize = 4096;
 
 #[derive(Args)]
 pub struct TalkArguments {
@@ -80,6 +83,7 @@ async fn save_listeners(
     hosts: Option<Vec<String>>,
 ) -> anyhow::Result<ExitCode> {
     let (arguments, mut warnings) = (("talk", &microphone, &hosts), Vec::new());
+    let history = connection.client.get_history(session, None, MAX_HISTORY_LENGTH).await?.changes;
     let derive_change = |manifest: &ManifestView| {
         let performers = list_performers(manifest);
         let listeners = match &hosts {
@@ -87,7 +91,7 @@ async fn save_listeners(
             None => performers,
         };
         warnings.clear();
-        set_listeners(manifest, microphone.clone(), listeners, &mut warnings)
+        set_listeners(manifest, &history, microphone.clone(), listeners, &mut warnings)
     };
     let options = ChangeOptions::default();
     let report =
@@ -112,6 +116,7 @@ fn build_break_operations(
 /// A host that has the microphone on its program already hears it, and keeps it there.
 fn set_listeners(
     manifest: &ManifestView,
+    history: &[HistoryEntry],
     microphone: String,
     mut listeners: BTreeSet<&str>,
     warnings: &mut Vec<String>,
@@ -132,7 +137,9 @@ fn set_listeners(
             (true, _, true) => {
                 operations.push(build_subscription(&entry.host, track, entry.priority))
             }
-            (false, Bus::Monitor, false) => operations.push(build_removal(entry)),
+            (false, Bus::Monitor, false) => {
+                operations.push(build_removal(entry, was_on_standby(manifest, history, entry)))
+            }
             (_, Bus::Program, _) if is_airing => warnings.push(describe_airing(&entry.host)),
             _ => {}
         }
@@ -148,8 +155,37 @@ fn build_subscription(host: &str, track: &str, priority: i32) -> Operation {
     Operation::Subscribe { host, track, priority, standby: false, quality, bus: Some(Bus::Monitor) }
 }
 
-fn build_removal(entry: &SubscriptionView) -> Operation {
-    Operation::Unsubscribe { host: entry.host.clone(), track: entry.track.clone() }
+fn build_removal(entry: &SubscriptionView, standby: bool) -> Operation {
+    let (host, track, priority) = (entry.host.clone(), entry.track.clone(), entry.priority);
+    let (quality, bus) = (Quality::default(), Some(Bus::Program));
+    match standby {
+        true => Operation::Subscribe { host, track, priority, standby, quality, bus },
+        false => Operation::Unsubscribe { host, track },
+    }
+}
+
+/// Returns whether the talkback `entry` has replaced a standby subscription: by the last change that
+/// concerns it, or else by the current scene. The console has the same rule in `talkback.js`.
+fn was_on_standby(
+    manifest: &ManifestView,
+    history: &[HistoryEntry],
+    entry: &SubscriptionView,
+) -> bool {
+    let find_in_scene = |name: &String| {
+        let subscriptions = &manifest.scenes.get(name)?.hosts.get(&entry.host)?.subscriptions;
+        Some(subscriptions.iter().any(|it| it.track == entry.track && it.standby))
+    };
+    let is_entry = |host: &String, track: &String| (host, track) == (&entry.host, &entry.track);
+    let mut operations = history.iter().flat_map(|change| &change.operations).rev();
+    let last = operations.find_map(|operation| match operation {
+        Operation::TakeScene { name } => find_in_scene(name),
+        Operation::Unsubscribe { host, track } => is_entry(host, track).then_some(false),
+        Operation::Subscribe { host, track, standby, bus, .. } => {
+            (is_entry(host, track) && *bus != Some(Bus::Monitor)).then_some(*standby)
+        }
+        _ => None,
+    });
+    last.or_else(|| find_in_scene(manifest.current_scene.as_ref()?)).unwrap_or(false)
 }
 
 fn get_publisher(track: &str) -> &str {
@@ -187,22 +223,38 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "talk stop has deleted the standby subscription")]
-    fn known_issue_talk_stop_deletes_the_standby_subscription_that_talk_start_replaced() {
-        let operations: Vec<Operation> = serde_json::from_value(json!([
-            {"op": "add_host", "host": "aoi"},
-            {"op": "add_host", "host": "mc"},
-            {"op": "add_track", "track": "mc/voice", "kind": "audio", "bitrate_bps": 64_000},
-            {"op": "subscribe", "host": "aoi", "track": "mc/voice", "standby": true},
-        ]))
-        .unwrap();
-        let mut manifest = Manifest::default().apply_operations(&operations).unwrap();
-        for listeners in [BTreeSet::from(["aoi"]), BTreeSet::new()] {
-            let view = ManifestView::from(&manifest);
-            let change = set_listeners(&view, "mc/voice".into(), listeners, &mut Vec::new());
-            manifest = manifest.apply_operations(&change.unwrap().operations).unwrap();
+    fn talk_stop_gives_back_the_standby_subscription_that_talk_start_replaced() {
+        let standby =
+            json!({"op": "subscribe", "host": "aoi", "track": "mc/voice", "standby": true});
+        let removal = json!({"op": "unsubscribe", "host": "aoi", "track": "mc/voice"});
+        let hosts = json!({"aoi": {"subscriptions": [{"track": "mc/voice", "standby": true}]}});
+        let take = json!({"op": "take_scene", "name": "opening"});
+        for (changes, expected) in [
+            (vec![&standby], &[(true, Bus::Program)][..]),
+            (vec![&take], &[(true, Bus::Program)]),
+            (vec![&take, &removal], &[]),
+            (vec![], &[]),
+        ] {
+            let setup = [
+                json!({"op": "add_host", "host": "aoi"}),
+                json!({"op": "add_host", "host": "mc"}),
+                json!({"op": "add_track", "track": "mc/voice", "kind": "audio", "bitrate_bps": 64_000}),
+                json!({"op": "set_scene", "name": "opening", "scene": {"hosts": hosts}}),
+            ];
+            let operations = json!(Vec::from_iter(setup.iter().chain(changes)));
+            let mut operations: Vec<Operation> = serde_json::from_value(operations).unwrap();
+            let (mut manifest, mut history) = (Manifest::default(), Vec::new());
+            for listeners in [BTreeSet::from(["aoi"]), BTreeSet::new()] {
+                manifest = manifest.apply_operations(&operations).unwrap();
+                let (version, timestamp_us, author) = Default::default();
+                history.push(HistoryEntry { version, timestamp_us, author, operations });
+                let (view, track) = (ManifestView::from(&manifest), "mc/voice".into());
+                let change = set_listeners(&view, &history, track, listeners, &mut Vec::new());
+                operations = change.unwrap().operations;
+            }
+            let view = ManifestView::from(&manifest.apply_operations(&operations).unwrap());
+            let actual = view.subscriptions.iter().map(|it| (it.standby, it.bus));
+            assert_eq!(Vec::from_iter(actual), expected);
         }
-        let has_standby = ManifestView::from(&manifest).subscriptions.iter().any(|it| it.standby);
-        assert!(has_standby, "talk stop has deleted the standby subscription");
     }
 }
