@@ -81,7 +81,7 @@ pub struct HostArguments {
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7500")]
     api_listen: SocketAddr,
     /// The local API's token, created if missing [default: trackmesh-host.token, or another name if
-    /// another host created that; with --open-page, in the user's data directory]
+    /// another host has used that; with --open-page, in the user's data directory]
     #[arg(long, value_name = "FILE")]
     api_token_file: Option<PathBuf>,
     /// Open this host's page in the browser; if the host already runs with this option, do only that

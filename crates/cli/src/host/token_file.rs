@@ -10,18 +10,21 @@ use trackmesh_support::{create_secret_file, read_text_file};
 use super::key_file::derive_file_name;
 
 const TOKEN_FILE_NAME: &str = "trackmesh-host.token";
+const READ_ONLY_ERRORS: [ErrorKind; 2] =
+    [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
 
-/// Returns `TOKEN_FILE_NAME` in `directory` for the host that creates it, and a file of its own for
-/// each other host or session, so that one's token opens no other. A file that the user provides
-/// has no owner, and serves all.
+/// Returns `TOKEN_FILE_NAME` in `directory` for the first host that starts there, and a file of its
+/// own for each other host or session, so that one's token opens no other.
 pub fn select_token_file(directory: &Path, invitation: &Invitation) -> anyhow::Result<PathBuf> {
     let path = directory.join(TOKEN_FILE_NAME);
     let owner_path = path.with_added_extension("owner");
     let own_name = Path::new(&derive_file_name(invitation)).with_extension("token");
     let owner = own_name.to_string_lossy();
-    if !path.exists() {
+    if !owner_path.exists() {
         match create_secret_file(&owner_path, &owner) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+            // A read-only directory has only the token that the user has provided.
+            Err(error) if READ_ONLY_ERRORS.contains(&error.kind()) && path.exists() => {}
             result => result.with_context(|| format!("cannot create {owner_path:?}"))?,
         }
     }
@@ -59,11 +62,10 @@ mod tests {
     }
 
     #[test]
-    fn a_provided_token_serves_every_host() {
+    fn a_token_of_an_earlier_release_serves_only_the_first_host() {
         let directory = tempfile::tempdir().unwrap();
         let Secret(token) = load_or_create_secret(&directory.path().join(TOKEN_FILE_NAME)).unwrap();
-        for host in ["aoi", "luna"] {
-            assert_eq!(load_token(directory.path(), "friday", host), token);
-        }
+        let has_token = |host| load_token(directory.path(), "friday", host) == token;
+        assert_eq!(["aoi", "luna", "aoi"].map(has_token), [true, false, true]);
     }
 }

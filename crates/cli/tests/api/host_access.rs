@@ -39,6 +39,7 @@ impl HostProcess {
         );
         let mut command = cluster.build_command(&arguments.split(' ').collect::<Vec<_>>());
         command.args(["--key-file", key_file]).env("TRACKMESH_INVITATION", invitation.to_string());
+        command.args(["--api-token-file", "trackmesh-host.token"]);
         command.current_dir(directory).stderr(File::create(&log_path).unwrap());
         let process = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
         let client = HostClient::new(&format!("http://{api_address}"), token).unwrap();

@@ -83,7 +83,9 @@ impl Show {
     pub fn start_host(&mut self, name: &'static str, options: &str) {
         let _guard = enter_namespace(name);
         let files = format!("--invitation-file {name}.txt --key-file {name}.key");
-        let host = self.build_command(&format!("host {files} {options}"));
+        let host = self.build_command(&format!(
+            "host {files} --api-token-file trackmesh-host.token {options}"
+        ));
         // The host reads the counters of its namespace's interfaces from /sys.
         let mut command = Command::new("unshare");
         command.args(["--mount", "sh", "-c", r#"mount -t sysfs none /sys; exec "$0" "$@""#]);
