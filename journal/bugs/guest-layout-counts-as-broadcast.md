@@ -10,4 +10,8 @@
 
 **Test:** "neither a shed subscription nor a guest's own layout is a broadcast".
 
-**Undone,** because it gave [a false STANDBY](remote-page-shows-standby-on-air.md). This bug is open.
+**Undone,** because it gave [a false STANDBY](remote-page-shows-standby-on-air.md).
+
+**Second fix:** The host knows whether anything reads its own tracks for a program, and the page's preview says that it is none. A guest's page counts itself only while there is such a reader or an output.
+
+**Tests:** "a shed subscription is no broadcast, nor a guest's own layout that nobody reads", and `talent/guest.test.js`.

@@ -1,7 +1,7 @@
 /** Leaves 50 ms of the 400 ms deadline for the display. */
 const DEFAULT_DELAY_MS = 350;
 const MAX_DELAY_MS = 2000;
-const PARAMETER_NAMES = ["token", "slot", "media", "bus", "delay_ms", "status"];
+const PARAMETER_NAMES = ["token", "slot", "media", "bus", "delay_ms", "status", "preview"];
 
 /**
  * Returns the token, and moves it from the page's URL to its history entry, where a reload still
@@ -51,6 +51,7 @@ export function parseOptions(query) {
     isMonitor,
     delayMs: parseDelay(parameters.get("delay_ms")),
     showsStatus: parseChoice(parameters, "status", ["true", "false"]) === "true",
+    isOffAir: parseChoice(parameters, "preview", ["true", "false"]) === "true",
   };
 }
 

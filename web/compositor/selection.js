@@ -11,9 +11,9 @@ const DECODING_MARGIN_MS = 150;
  * Returns what a page plays: the whole layout or, scaled to the page, the slot named `slotName`.
  *
  * @param {Composition} composition
- * @param {{ slotName: string | null, isMonitor: boolean, delayMs: number }} options
+ * @param {{ slotName: string | null, isMonitor: boolean, isOffAir: boolean, delayMs: number }} options
  */
-export function selectMedia(composition, { slotName, isMonitor, delayMs }) {
+export function selectMedia(composition, { slotName, isMonitor, isOffAir, delayMs }) {
   const { host, layout, monitor_subscriptions: monitorSubscriptions } = composition;
   const subscriptions = [...composition.subscriptions, ...(isMonitor ? monitorSubscriptions : [])];
   const ownTracks = [...composition.own_video_tracks, ...composition.own_audio_tracks];
@@ -49,6 +49,7 @@ export function selectMedia(composition, { slotName, isMonitor, delayMs }) {
     const batchDelayMs = String(Math.max(0, delayMs - DECODING_MARGIN_MS));
     const query = new URLSearchParams({ ...filter, edits: "merged", batch_delay_ms: batchDelayMs });
     if (isMonitor) query.set("bus", "monitor");
+    if (isOwn && isOffAir) query.set("preview", "true");
     return `${isOwn ? "/v1/published-frames" : "/v1/frames"}?${query}`;
   };
   return {

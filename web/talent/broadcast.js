@@ -26,7 +26,7 @@ export function createBroadcastPanel(token) {
   /** @param {boolean} isVisible */
   const setPreview = (isVisible) => {
     // The fragment keeps the token out of a reverse proxy's log.
-    const src = `/compositor?media=video#${query}`;
+    const src = `/compositor?media=video&preview=true#${query}`;
     screen.replaceChildren(...(isVisible ? [createElement("iframe", { src })] : []));
     screen.hidden = !isVisible;
     setLabel(previewButton, isVisible ? "closePreview" : "openPreview");

@@ -56,7 +56,7 @@ export class Studio {
    */
   constructor(token, snapshot) {
     this.#token = token;
-    this.#show = { ...snapshot, composition: undefined, edits: new Map() };
+    this.#show = { ...snapshot, composition: undefined, edits: new Map(), isGuest: IS_GUEST };
     this.#contact = createContact(snapshot.pageState);
     this.#headphones = new HeadphonesPanel(token);
     this.#airButton.onclick = () => this.setOnAir(this.#airButton.ariaPressed !== "true");

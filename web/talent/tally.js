@@ -4,13 +4,13 @@
  * Counts the present hosts whose broadcast uses one of this host's tracks, this host included, and
  * the others that play it only in their headphones. `outputCount` counts those that do not draw a
  * picture, and whose `/v1/output` can still air it. A host that the plan does not serve
- * is in no count.
+ * is in no count. A guest's own layout and mix count only while a broadcast reads them.
  *
  * @param {Show} show
  * @param {Track} track
  */
 export function countAudience(
-  { manifest, composition, status, connections, unservedKeys },
+  { manifest, composition, status, connections, unservedKeys, isGuest, pageState },
   { track, kind },
 ) {
   const absentHosts = new Set(composition?.absent_hosts);
@@ -18,16 +18,17 @@ export function countAudience(
     (it) => it.track === track && it.host !== status.name && !absentHosts.has(it.host),
   );
   const subscriptions = requested.filter(({ host }) => !unservedKeys?.has(`${host}/${track}`));
+  const hasOwnOutput = connections.some(
+    ({ role, open, streams }) =>
+      role === "output" && open && streams.some((it) => it.track === track),
+  );
+  const hasOwnBroadcast = !isGuest || pageState.has_program_reader || hasOwnOutput;
   if (kind === "video") {
     const receivers = subscriptions.filter(({ bus }) => bus !== "monitor").map(({ host }) => host);
     const viewers = manifest.hosts
       .filter(({ layout }) => layout.slots.some(({ source }) => source === track))
       .map(({ host }) => host)
-      .filter((host) => host === status.name || receivers.includes(host));
-    const hasOwnOutput = connections.some(
-      ({ role, open, streams }) =>
-        role === "output" && open && streams.some((it) => it.track === track),
-    );
+      .filter((host) => (host === status.name && hasOwnBroadcast) || receivers.includes(host));
     const outputs = [...receivers, ...(hasOwnOutput ? [status.name] : [])];
     const outputCount = outputs.filter((host) => !viewers.includes(host)).length;
     return { broadcastCount: viewers.length, headphoneCount: 0, outputCount };
@@ -38,7 +39,7 @@ export function countAudience(
   }
   const headphoneCount = listeners.filter(({ bus }) => bus === "monitor").length;
   return {
-    broadcastCount: 1 + listeners.length - headphoneCount,
+    broadcastCount: Number(hasOwnBroadcast) + listeners.length - headphoneCount,
     headphoneCount,
     outputCount: 0,
   };

@@ -50,6 +50,8 @@ export interface TrackRecord {
 export interface PageState {
   invitation_id: string;
   timestamp_us: number;
+  /** Whether a reader other than a preview takes this host's own tracks for a broadcast. */
+  has_program_reader: boolean;
   /** By track name, without the host prefix. */
   tracks: Record<string, TrackRecord | undefined>;
 }
@@ -68,6 +70,7 @@ export interface Show extends HostSnapshot {
   composition: Composition | undefined;
   /** The subscriptions that have had no route for a while, as `SUBSCRIBER/HOST/TRACK`. */
   unservedKeys?: Set<string>;
+  isGuest: boolean;
   outage?: HostOutage | null;
   /** By `HOST/TRACK`. */
   edits: Map<string, AppliedEdit[]>;

@@ -41,6 +41,8 @@ pub struct HostHandle {
     pub(crate) clock: Clock,
     /// Frames that local readers lost by reading too slowly.
     pub(crate) reader_dropped_frames: Arc<AtomicU64>,
+    /// Has a receiver for each socket that reads this host's own tracks for a broadcast.
+    pub(crate) program_readers: watch::Sender<()>,
     pub(crate) media: Arc<MediaRegistry>,
     pub(crate) whip_state_directory: Option<Arc<PathBuf>>,
     pub(crate) timelines: Arc<TimelineStore>,
@@ -57,6 +59,7 @@ impl HostHandle {
             edits,
             clock,
             reader_dropped_frames: Arc::default(),
+            program_readers: watch::Sender::default(),
             media: Arc::default(),
             whip_state_directory: None,
             timelines: Arc::default(),

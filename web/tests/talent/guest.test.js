@@ -53,6 +53,23 @@ test("a guest with a phone and a link is on air, and sees and hears the show", a
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
   assert.doesNotMatch(await page.locator("body").innerText(), /OBS/);
 
+  // The guest's own layout and preview are no broadcast, until a compositor of its host reads them.
+  const ownCamera = `${guest.name}/camera`;
+  const tracks = [ownCamera, `${guest.name}/voice`];
+  await cluster.submitChange([
+    ...tracks.map((track) => ({ op: "subscribe", host: presenter.name, track, bus: "monitor" })),
+    { op: "set_layout", host: guest.name, layout: { slots: [{ name: "me", source: ownCamera }] } },
+  ]);
+  await talent.waitForText(/STANDBY/);
+  const broadcast = await page.context().newPage();
+  await broadcast.goto(`${guest.api_url}/compositor?media=video#token=${guest.token}`);
+  await talent.waitForText(/ON AIR/);
+  await broadcast.close();
+  await talent.waitForText(/STANDBY/);
+  await cluster.submitChange(
+    tracks.map((track) => ({ op: "subscribe", host: presenter.name, track, bus: "program" })),
+  );
+
   proxy.uplinkBps = 20_000;
   await talent.waitForText(/too slow/, "camera");
   proxy.uplinkBps = Infinity;

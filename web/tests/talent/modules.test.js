@@ -139,7 +139,7 @@ test("the tally omits standby, absent and monitor-only listeners", () => {
   const count = (offAirTracks) => {
     const composition = { absent_hosts: ["e"], off_air_tracks: offAirTracks };
     return countAudience(
-      { manifest: { subscriptions }, composition, status: { name: "a" } },
+      { manifest: { subscriptions }, composition, connections: [], status: { name: "a" } },
       track,
     );
   };
@@ -167,7 +167,7 @@ test("the tally counts each output that can air a picture which is in no slot", 
   assert.deepEqual(count([], [{ role: "output", open: true, streams: [track] }]), [0, 1]);
 });
 
-test("a shed subscription is no broadcast, and the own layout is one on any computer", () => {
+test("a shed subscription is no broadcast, nor a guest's own layout that nobody reads", () => {
   const track = { track: "a/camera", kind: "video" };
   const hosts = ["a", "b"].map((host) => ({ host, layout: { slots: [{ source: track.track }] } }));
   const manifest = { hosts, subscriptions: [{ ...track, host: "b" }] };
@@ -176,7 +176,10 @@ test("a shed subscription is no broadcast, and the own layout is one on any comp
     return [countAudience(show, track).broadcastCount, countUnserved(show, track)];
   };
   assert.deepEqual(count({}), [2, 0]);
-  assert.deepEqual(count({ isGuest: true }), [2, 0]);
+  assert.deepEqual(count({ isGuest: true, pageState: { has_program_reader: false } }), [1, 0]);
+  assert.deepEqual(count({ isGuest: true, pageState: { has_program_reader: true } }), [2, 0]);
+  const connections = [{ role: "output", open: true, streams: [track] }];
+  assert.deepEqual(count({ isGuest: true, pageState: {}, connections }), [2, 0]);
   assert.deepEqual(count({ unservedKeys: new Set(["b/a/camera"]) }), [1, 1]);
 });
 

@@ -87,6 +87,7 @@ pub async fn read_early_frames(
         ("bus" = Option<Bus>, Query, description = "`monitor` adds the frames that no broadcast may play"),
         ("batch_delay_ms" = Option<u16>, Query, description = "Frames younger than this may wait for others"),
         ("edits" = Option<String>, Query, description = "`merged` shortens long lists of edits"),
+        ("preview" = Option<bool>, Query, description = "`true` states that no broadcast airs these frames"),
     ),
     responses((status = 101, body = FrameMetadata), (status = "default", body = Problem)),
 )]
@@ -110,6 +111,11 @@ async fn accept_reader(
     let kind_filter = take_choice(&mut parameters, "kind", kinds)?;
     let buses = [("program", Bus::Program), ("monitor", Bus::Monitor)];
     let bus = take_choice(&mut parameters, "bus", buses)?;
+    let is_program = matches!(origin, FrameOrigin::Published)
+        && take_choice(&mut parameters, "preview", [("true", true), ("false", false)])?
+            != Some(true)
+        && bus != Some(Bus::Monitor);
+    let program_reader = is_program.then(|| host.program_readers.subscribe());
     let mut options = WriteOptions { merges_edits, batch_delay: Duration::ZERO };
     for (name, value) in parameters.extract_if(.., |(name, _)| name == "batch_delay_ms") {
         let delay_ms: u16 = value.parse().map_err(|_| {
@@ -126,6 +132,7 @@ async fn accept_reader(
         if let Err(error) = forward_frames(socket, reader, options).await {
             tracing::debug!(%error, "frame reader disconnected");
         }
+        drop(program_reader);
     }))
 }
 

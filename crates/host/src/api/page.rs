@@ -61,6 +61,8 @@ pub struct PageState {
     /// Differs between invitations, also to sessions of the same name.
     invitation_id: String,
     timestamp_us: SessionTimestamp,
+    /// Whether `/v1/published-frames` has a reader of the program that is no preview.
+    has_program_reader: bool,
     /// By track name, without the host prefix.
     tracks: BTreeMap<String, TrackRecord>,
 }
@@ -181,7 +183,9 @@ pub async fn get_page_state(
 ) -> Result<Json<PageState>, Problem> {
     let timestamp_us = host.get_session_timestamp().await?;
     let tracks = store.records.lock().clone();
-    Ok(Json(PageState { invitation_id: store.invitation_id.clone(), timestamp_us, tracks }))
+    let (invitation_id, has_program_reader) =
+        (store.invitation_id.clone(), !host.program_readers.is_closed());
+    Ok(Json(PageState { invitation_id, timestamp_us, has_program_reader, tracks }))
 }
 
 /// Records the talent's Go on air, Mute or Hide for one track, and returns the resulting record.
