@@ -109,7 +109,7 @@ impl TrackMapping {
         let mut video = self.list_targets(TrackKind::Video, streams, tracks)?.into_iter();
         let mut audio = self.list_targets(TrackKind::Audio, streams, tracks)?.into_iter();
         let mut assigned: Vec<Option<TrackTarget>> = Vec::new();
-        for &StreamDescription { kind, ref codec, layer_index } in streams {
+        for &StreamDescription { kind, ref codec, layer_index, .. } in streams {
             if layer_index > 0 {
                 assigned.push(self.assign_layer(&assigned, layer_index, tracks)?);
                 continue;
@@ -181,6 +181,19 @@ impl TrackMapping {
                     Err(IngestError::UnnamedTrack { parameter, tracks })
                 }
             };
+        }
+        // A list that is shorter may not count such a stream, and would then select the wrong one.
+        let mut own_streams = streams.iter().filter(|stream| stream.kind == kind);
+        if let Some(index) = own_streams.position(|stream| stream.may_be_data)
+            && let Some(Some(target)) = targets.iter().skip(index + 1).find(|it| it.is_some())
+            && targets.len() < stream_count
+        {
+            let reason = format!(
+                "is ambiguous, because the {parameter} stream at index={index} has an unknown codec \
+                 and may be data; count it, and give all {parameter}_stream_count={stream_count} \
+                 streams a name or an empty one"
+            );
+            return Err(InvalidValue::new(parameter, target.to_string(), reason).into());
         }
         for (index, target) in targets.iter_mut().enumerate() {
             let Some(target) = target else { continue };

@@ -89,11 +89,13 @@ pub struct StreamDescription {
     pub codec: Result<Codec, String>,
     /// Above 0, the stream is the next lower simulcast layer of the stream before it.
     pub layer_index: usize,
+    /// Whether the stream may be data instead, and so shift the positions of later ones by mistake.
+    pub may_be_data: bool,
 }
 
 impl From<Codec> for StreamDescription {
     fn from(codec: Codec) -> Self {
-        Self { kind: codec.kind(), codec: Ok(codec), layer_index: 0 }
+        Self { kind: codec.kind(), codec: Ok(codec), layer_index: 0, may_be_data: false }
     }
 }
 

@@ -80,7 +80,7 @@ impl ProgramStream {
     pub fn describe_unknown_codec(&self, kind: TrackKind) -> StreamDescription {
         let example = if kind == Video { "AV1" } else { "PCM" };
         let name = format!("unknown with stream_type={:#04x}, such as {example}", self.stream_type);
-        StreamDescription { kind, codec: Err(name), layer_index: 0 }
+        StreamDescription { kind, codec: Err(name), layer_index: 0, may_be_data: kind == Audio }
     }
 }
 
@@ -251,5 +251,10 @@ fn describe_stream(stream: &StreamInfo) -> Option<StreamDescription> {
         (0x06, Some(b"BSSD")) => (Audio, "PCM"),
         _ => return None,
     };
-    Some(StreamDescription { kind, codec: Err(name.to_owned()), layer_index: 0 })
+    Some(StreamDescription {
+        kind,
+        codec: Err(name.to_owned()),
+        layer_index: 0,
+        may_be_data: false,
+    })
 }

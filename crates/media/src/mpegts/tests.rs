@@ -209,6 +209,7 @@ fn a_private_stream_counts_as_audio_unless_it_has_text() {
         let events = demux_input(Framing::ByteStream, &input);
         let SourceEvent::Streams(streams) = &events[0] else { panic!("events={events:?}") };
         assert_eq!(streams.len(), expected_count, "payload={payload:?}");
+        assert_eq!(streams[0].may_be_data, expected_count == 2);
     }
 }
 
@@ -223,6 +224,21 @@ fn a_silent_stream_before_the_only_audio_is_skipped_until_it_shows_audio() {
         demuxer.handle_input(&input).map(|events| !select_frames(events).is_empty()).ok()
     });
     assert_eq!(results, [Some(false), Some(true), None]);
+}
+
+#[test]
+#[should_panic(expected = "the second stream airs in the place of the first")]
+fn known_issue_a_stream_airs_in_the_place_of_a_silent_one_in_an_unknown_codec() {
+    let mut demuxer = Demuxer::new(Framing::ByteStream);
+    for time_us in [0, 4_000_000] {
+        let frame = build_frame(1, time_us, build_payload(Codec::Aac, 9));
+        let mut input = mux_frames(&[Codec::Aac; 2], &[frame]);
+        replace_first_stream_type(&mut input, 0x06);
+        demuxer.record_arrival(trackmesh_protocol::time::MonotonicTime(time_us));
+        let frames = select_frames(demuxer.handle_input(&input).unwrap());
+        let is_first = frames.iter().any(|frame| frame.stream_index == 0);
+        assert!(!is_first, "the second stream airs in the place of the first");
+    }
 }
 
 #[test]

@@ -139,6 +139,7 @@ impl WhipReceiver {
                 kind: codec.kind(),
                 codec: if media.remote_pts().is_empty() { Err(codec_names) } else { Ok(codec) },
                 layer_index,
+                may_be_data: false,
             };
             Some(WhipStream {
                 mid,

@@ -112,11 +112,21 @@ fn invalid_mappings_name_the_parameter_and_value() {
 
 #[test]
 fn unsupported_codec_is_an_error_unless_its_stream_is_skipped() {
-    let streams =
-        [StreamDescription { kind: Video, codec: Err("HEVC".into()), layer_index: 0 }, Aac.into()];
+    let streams = [StreamDescription { codec: Err("HEVC".into()), ..H264.into() }, Aac.into()];
     assert_eq!(
         assign_tracks("video=screen", &streams),
         Err(IngestError::UnsupportedVideoCodec("HEVC".into()))
     );
     assert_eq!(assign_tracks("video=", &streams).unwrap(), "- voice");
+}
+
+#[test]
+fn a_stream_that_may_be_data_shifts_no_other_unless_the_query_lists_all() {
+    let unknown =
+        StreamDescription { codec: Err("unknown".into()), may_be_data: true, ..Aac.into() };
+    let streams = [unknown, Aac.into(), Aac.into()];
+    let error = assign_tracks("audio=&audio=voice", &streams).unwrap_err();
+    assert!(error.to_string().contains("audio_stream_count=3"), "{error}");
+    assert_eq!(assign_tracks("audio=&audio=&audio=voice", &streams).unwrap(), "- - voice");
+    assert_eq!(assign_tracks("audio=&audio=voice", &streams[..2]).unwrap(), "- voice");
 }
