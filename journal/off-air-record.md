@@ -22,7 +22,9 @@ The old code failed 55 of 100 seeds, without counting recordings: 30 aired talkb
 
 One function, `record_change`, derives the record from two manifests. The directors and every host run it, a snapshot replaces a host's copy, and a renewal carries its host's part.
 The publisher labels segments and its own frames from it, and a receiver checks again, because either may have missed a change.
-A removed track stays by name. The same name inherits it at any time, and another name of that host and kind for 70 s, the greatest input delay plus the greatest unconfirmed lateness.
+A removed track stays by name. Each track that is added inherits it, if it has the same name, or the same host and kind.
+An encoder that connects to any other track is withheld for its input delay after the removal of such a track, or of a host that had one.
+Hiding ends when the host learns of the end: for a `clear` too, and for a period of which a snapshot is its first news.
 After a restore, each host reports its entries by name.
 A frame that may have been captured before its host joined counts as captured before every end, because that host saw neither the clock's steps nor the time of a commit.
 
@@ -61,11 +63,35 @@ These were decided by reading, unless a row says otherwise.
 - The limit of a host's message rose from 48 to 64 KiB.
 - The code grew by about 350 lines, although I had aimed at none: 737 were added and 359 removed, and 30 of those added are a test. The old structures kept no names, report or bounds.
 
+## Late commits and encoders that move
+
+The property test got four more steps: late commits of a `clear` and of `end_break`, stalls of an encoder, a move to an existing track, and a new name for the host.
+It failed with the earlier code, and found two holes in my first fix. It now passes 2,100 seeds.
+
+| Option | Why not |
+|---|---|
+| Every newly connected encoder has an unknown capture time | Each track would wait 3 s at its start, and an unverified encoder for a confirmation, although nothing was ever hidden |
+| The same, but only after the removal of a hidden track | An unverified screen share would need a confirmation after each restart of its host, because a camera was once renamed. Against other tracks, each encoder counts as verified |
+| Compare with the removed track's ends | Built first. Seed 29: after a late commit, the directors' ends are too early. The time of the removal is later, and simpler |
+| Note a removed host only for the tracks that it still has | Built first. Seed 2086: the track was removed a moment before its host |
+| Keep the limit of 70 s for a rename | An unverified encoder has no bound. The cost of dropping it: a new track with such an encoder needs `confirm-input` if its host has ever had a break (audio) or lost a hidden track of that kind |
+| Copy a session that only the latest backup has | A restore would keep the later changes of some sessions and lose those of others. Its hidden state waits by name instead |
+| Each long interval may hide an IDR picture | At a variable frame rate, a moving mask would wait for a keyframe at most of its steps. Only a gap after 8 regular intervals counts |
+
+The twelve files that decide what is hidden grew from 2,029 to 2,165 lines without tests: 35 for the IDR picture, and the rest for rules that had no predecessor.
+
+## What no design can hide
+
+**A change that publisher and reader have both missed.** Take two runs in which the directors fail at time T. In the first they have saved `start_break` just before T and told no host; in the second nobody has asked for a break.
+Both hosts get the same messages in both runs. P5 requires the voice to air in the second, so it airs in the first. A lease would end that after its term, and silence every show that loses its directors for as long.
+
+**An encoder that is later than its track's bound, and moves.** It sends the same bytes as a punctual, unverified encoder that starts on a track which was never hidden, and which must not be withheld.
+The same holds for any encoder that leaves a hidden track which still exists, unless each new source of a host waits while any of its tracks is hidden.
+
 ## What remains
 
-- A change that publisher and reader have both missed, and so a cut-off host's own output.
-- After a late commit and a restart, a frame that states a capture time before that commit, if it is still new enough to publish.
-- A host that returns under another name, an encoder that moves to a track which existed before, and a rename that takes over 70 s.
 - More than 1,024 removed names in a session, or 128 in one host's report.
+- A dropped IDR picture at which `frame_num` continues, from a source with a variable frame rate.
+- The removal of a host is saved seconds late, and its encoder returns at once under another name. This follows from the code, and was not run.
 
 **Tests:** `crates/host-core/tests/hidden_content/`, `crates/host-core/tests/host/breaks.rs`, `crates/director-core/src/state/request_tests.rs`.

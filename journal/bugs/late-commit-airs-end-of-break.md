@@ -7,6 +7,5 @@
 **Cause:** A command has the time of its proposal, which I had taken for that of its commit.
 
 **Fix:** A host uses the later of that time and the time at which it learns of the change, also from a snapshot or a renewal.
-Only a publisher and a reader that both restart within the input delay of such a change still use the earlier time.
 
 **Test:** `a_break_ends_when_its_change_is_saved_and_not_when_it_was_proposed`.

@@ -8,10 +8,10 @@ use std::time::Duration;
 use trackmesh_host_core::{
     DeliveredFrame, FrameAnnotations, HostEvent, PublishError, StageError, StageWarning,
 };
-use trackmesh_protocol::control::SessionUpdate;
+use trackmesh_protocol::control::{DirectorMessage, HostSnapshot, SessionUpdate};
 use trackmesh_protocol::edit::EditOperation;
 use trackmesh_protocol::frame::PublishMetadata;
-use trackmesh_protocol::ids::{EditId, StreamId};
+use trackmesh_protocol::ids::{EditId, Incarnation, StreamId};
 use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
 use trackmesh_protocol::operation::Operation;
@@ -270,6 +270,27 @@ fn a_pause_that_may_be_a_loss_of_edited_pictures_ends_their_group_at_the_clear()
         show.publish_until(20);
         assert_eq!(show.describe_pictures(1, 16), expected, "ambiguous_index={ambiguous_index}");
     }
+}
+
+#[test]
+fn a_pause_that_spans_a_clear_and_a_renewal_ends_its_group() {
+    let mut show = Show::start(false);
+    show.schedule_edit(MASK, 3, 8);
+    show.publish_until(8);
+    let network = &mut show.network;
+    let snapshot = HostSnapshot {
+        revision: network.revision + 1,
+        manifest: network.manifest.clone(),
+        peers: network.list_peers(),
+        ended_incarnations: [(network.get_host_id(0), Incarnation(1))].into(),
+        routes: vec![network.build_route(0, &[(1, 0, None)])],
+        ..HostSnapshot::default()
+    };
+    let message = DirectorMessage::Snapshot(snapshot.into());
+    network.hosts[0].core.handle_director_message(network.now, message);
+    show.ambiguous_index = Some(8);
+    show.publish_until(20);
+    assert_eq!(show.describe_pictures(1, 16), "SssMmmmm.....Sss");
 }
 
 #[test]
