@@ -1,6 +1,7 @@
 //! Turns the ordered frames of a track's streams into one sequence for local readers.
 
 mod authentication;
+mod keyframe_requests;
 mod rendition_switch;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +18,8 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+pub(crate) use self::keyframe_requests::KeyframeRequest;
+use self::keyframe_requests::RequestLimiter;
 use self::rendition_switch::RenditionSelector;
 use crate::edit_log::EditLogs;
 use crate::edit_witness::EditWitness;
@@ -34,7 +37,6 @@ use crate::segment::Segment;
 const HELD_PICTURE_AGES_US: std::ops::Range<u64> = 400_000..10_000_000;
 /// A reader holds the last picture of an unsubscribed track for 3 s, until its successor has one.
 const OUTGOING_PICTURE_AGE_US: u64 = 3_500_000;
-const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// The first frame of a new rendition waits up to this age for the last ones of the previous one,
 /// which the stage may have left out. It then still precedes a reader's playout time.
 const MAX_HANDOVER_AGE: Duration = Duration::from_millis(250);
@@ -82,21 +84,13 @@ struct TrackDelivery {
     recent_pictures: VecDeque<(SessionTimestamp, u8)>,
     selector: RenditionSelector,
     needs_keyframe: bool,
-    next_keyframe_request_at: MonotonicTime,
+    request_limiter: RequestLimiter,
     removed_at: Option<MonotonicTime>,
     /// A later track has the same name, so readers could take a frame of this one for a replay.
     is_replaced: bool,
 }
 
 impl TrackDelivery {
-    fn admit_keyframe_request(&mut self, now: MonotonicTime) -> bool {
-        let is_admitted = now >= self.next_keyframe_request_at;
-        if is_admitted {
-            self.next_keyframe_request_at = now + KEYFRAME_REQUEST_INTERVAL;
-        }
-        is_admitted
-    }
-
     /// Appends a frame to the complete sequence, unless that has moved past it.
     fn append_frame(
         &mut self,
@@ -198,7 +192,7 @@ pub(crate) struct Delivery {
     pub edit_logs: EditLogs,
     pub off_air: OffAirRecord,
     pub former_children: FormerChildren,
-    keyframe_requests: Vec<StreamId>,
+    keyframe_requests: Vec<KeyframeRequest>,
     /// The tracks that need a keyframe and have delivered no frame since.
     awaited_keyframes: BTreeMap<TrackId, RequestBackoff>,
 }
@@ -243,7 +237,7 @@ impl Delivery {
                 recent_pictures: VecDeque::new(),
                 selector: RenditionSelector::new(stream.rendition),
                 needs_keyframe: false,
-                next_keyframe_request_at: MonotonicTime::MIN,
+                request_limiter: RequestLimiter::NEW,
                 removed_at: None,
                 is_replaced,
             })
@@ -367,8 +361,9 @@ impl Delivery {
         } else {
             self.awaited_keyframes.remove(&stream.track);
         }
-        if track.needs_keyframe && track.admit_keyframe_request(links.now) {
-            self.keyframe_requests.push(stream);
+        let request = KeyframeRequest { stream, captured_at: frame.captured_at, is_early: false };
+        if track.needs_keyframe && track.request_limiter.admit_request(links.now, &request) {
+            self.keyframe_requests.push(request);
         }
         links.events.counters.delivered_frames += u64::from(order == DeliveryOrder::Complete);
         let build_event = |frame| match early_lane {
@@ -409,11 +404,11 @@ impl Delivery {
         self.awaited_keyframes.extend(id.map(|id| (id, RequestBackoff::default())));
     }
 
-    /// Requests a keyframe now, unless the track has done so within `KEYFRAME_REQUEST_INTERVAL`.
-    pub fn send_keyframe_request(&mut self, now: MonotonicTime, stream: StreamId) {
-        if self.tracks.get_mut(&stream.track).is_some_and(|track| track.admit_keyframe_request(now))
-        {
-            self.keyframe_requests.push(stream);
+    /// Requests a keyframe now, unless that exceeds the track's `RequestLimiter`.
+    pub fn send_keyframe_request(&mut self, now: MonotonicTime, request: KeyframeRequest) {
+        let track = self.tracks.get_mut(&request.stream.track);
+        if track.is_some_and(|track| track.request_limiter.admit_request(now, &request)) {
+            self.keyframe_requests.push(request);
         }
     }
 
@@ -502,7 +497,7 @@ impl Delivery {
         tracks.filter_map(|track| track.witness.find_newest_timestamp(last_incarnation)).max()
     }
 
-    pub fn take_keyframe_requests(&mut self) -> Vec<StreamId> {
+    pub fn take_keyframe_requests(&mut self) -> Vec<KeyframeRequest> {
         std::mem::take(&mut self.keyframe_requests)
     }
 

@@ -157,6 +157,7 @@ pub enum Signal {
     Decline {
         route: RouteId,
     },
+    /// The message's origin time is `KeyframeRequest::captured_at`.
     KeyframeRequest,
     /// The sender needs its uplink for a starved host, and asks the receiver to find another
     /// supplier. It sends its copy until `RepairRelease`, and repeats the request while that is suspended.
@@ -180,6 +181,8 @@ pub enum Signal {
     /// To the parent: the sender or one of its descendants has skipped a video frame.
     SkipReport,
     SegmentDelta(SegmentDelta),
+    /// As `KeyframeRequest`, for a frame that may still arrive in time.
+    EarlyKeyframeRequest,
 }
 
 /// What the sender has observed of a host, regardless of any stream.

@@ -21,6 +21,7 @@ use super::restart_survey::RestartSurvey;
 use crate::control::{
     DecisionQueue, DirectorPaths, EncoderMonitor, ObservedAddresses, Reporter, SessionClock,
 };
+use crate::delivery::KeyframeRequest;
 use crate::event::{EventSink, HostEvent, TraceEvent};
 use crate::links::{Links, to_microseconds_u32};
 use crate::message::{Keyring, Observation, PeerMessage, Signal, decode_message};
@@ -225,10 +226,14 @@ impl Member {
         let (mut links, relay, publisher) = self.split_media_path(outputs, now);
         match decode_message(&message.body) {
             None => links.events.counters.malformed_messages += 1,
-            Some(PeerMessage::Signal(stream, Signal::KeyframeRequest))
-                if publisher.has_track(stream.track) =>
-            {
-                links.events.queue.extend(publisher.handle_keyframe_request(now, stream));
+            Some(PeerMessage::Signal(
+                stream,
+                signal @ (Signal::KeyframeRequest | Signal::EarlyKeyframeRequest),
+            )) if publisher.has_track(stream.track) => {
+                let is_early = signal == Signal::EarlyKeyframeRequest;
+                let request =
+                    KeyframeRequest { stream, captured_at: message.origin_time, is_early };
+                links.events.queue.extend(publisher.handle_keyframe_request(now, request));
             }
             Some(PeerMessage::Signal(stream, Signal::IdleKeyframeRequest))
                 if publisher.has_track(stream.track) =>

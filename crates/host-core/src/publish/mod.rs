@@ -52,6 +52,7 @@ pub use self::stage_session::{MAX_STAGE_JOBS, StageError};
 use self::stream::PublishedStream;
 use self::track::PublishedTrack;
 use crate::delivery::Delivery;
+use crate::delivery::KeyframeRequest;
 use crate::event::HostEvent;
 use crate::links::Links;
 use crate::relay::Relay;
@@ -451,12 +452,20 @@ impl Publisher {
     pub fn handle_keyframe_request(
         &mut self,
         now: MonotonicTime,
-        stream: StreamId,
+        request: KeyframeRequest,
     ) -> Option<HostEvent> {
-        self.record_pending_keyframe(stream);
-        let (track, index) = (self.tracks.get_mut(&stream.track)?, usize::from(stream.rendition));
-        let has_viewer = index < track.streams.len() && track.has_viewer(index);
-        if track.streams.get_mut(index)?.request_stage_keyframe(has_viewer) {
+        let track = self.tracks.get_mut(&request.stream.track)?;
+        let index = usize::from(request.stream.rendition);
+        let stream = track.streams.get_mut(index).filter(|it| !it.has_answered(&request))?;
+        if request.is_early {
+            // The frame may still arrive, so the stage does not replace the encoder's pictures.
+            let needs_encoder =
+                stream.admit_early_request(now) && !stream.request_stage_keyframe(false);
+            return track.create_keyframe_event(index).filter(|_| needs_encoder);
+        }
+        stream.record_pending_keyframe();
+        let has_viewer = track.has_viewer(index);
+        if track.streams[index].request_stage_keyframe(has_viewer) {
             return None;
         }
         track.request_encoder_keyframe(now, index)

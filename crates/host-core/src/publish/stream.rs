@@ -24,6 +24,7 @@ use super::silence_gate::SilenceGate;
 use super::source_gate::SourceGate;
 use super::stage_output::StageOutputState;
 use super::stage_session::StageSession;
+use crate::delivery::KeyframeRequest;
 use crate::event::TraceEvent;
 use crate::links::{FRAME_LIFETIME, Links};
 use crate::message::{
@@ -41,6 +42,10 @@ const ENCODER_IDLE_TIME: Duration = Duration::from_millis(100);
 const INPUT_DELAY_STEP_MS: u32 = 50;
 /// Requests are coalesced, because each keyframe is a burst on every relay of the track.
 const KEYFRAME_REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Most early requests prove needless, so they add at most the keyframes of a usual encoder.
+const EARLY_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+/// Exceeds the error of a capture time that has crossed links, and is under one frame interval.
+const CAPTURE_TIME_TOLERANCE: Duration = Duration::from_millis(10);
 /// The share of the uplink that a large frame gets. Headers and the pacer's margin take 7%, and
 /// the frames that pass it the rest.
 const PAYLOAD_PERCENT: u64 = 83;
@@ -99,6 +104,9 @@ pub(super) struct PublishedStream {
     next_segment: u32,
     next_frame: u64,
     last_keyframe_request_at: Option<MonotonicTime>,
+    last_early_request_at: Option<MonotonicTime>,
+    /// The capture time of the latest keyframe that was sent to subscribers.
+    keyframe_captured_at: Option<MonotonicTime>,
 }
 
 impl PublishedStream {
@@ -224,6 +232,9 @@ impl PublishedStream {
         let metadata = frame_header.encode_metadata();
         let ciphertext = key.encryptor.encrypt_payload(header.frame, &metadata, frame.payload);
         self.next_frame += 1;
+        if frame_header.is_keyframe() {
+            self.keyframe_captured_at = Some(frame.captured_at);
+        }
         for (header, body) in encode_fragments(header, &frame_header, &ciphertext) {
             send_message(links, relay, frame.captured_at, PeerMessage::Fragment(header), body);
         }
@@ -329,6 +340,18 @@ impl PublishedStream {
     /// Returns the sequence number of the latest sent frame, and `newest_sent_timestamp`.
     pub fn get_sent_position(&self) -> (Option<u64>, Option<SessionTimestamp>) {
         (self.last_sent_sequence, self.newest_sent_timestamp)
+    }
+
+    /// Returns whether a keyframe that satisfies `request` is already on its way.
+    pub fn has_answered(&self, request: &KeyframeRequest) -> bool {
+        self.keyframe_captured_at > Some(request.captured_at + CAPTURE_TIME_TOLERANCE)
+    }
+
+    pub fn admit_early_request(&mut self, now: MonotonicTime) -> bool {
+        self.last_early_request_at.take_if(|last| now - *last >= EARLY_REQUEST_INTERVAL);
+        let is_admitted = self.last_early_request_at.is_none();
+        self.last_early_request_at.get_or_insert(now);
+        is_admitted
     }
 
     /// Returns whether a keyframe request may be passed to the encoder now.

@@ -85,13 +85,18 @@ impl PublishedTrack {
         now: MonotonicTime,
         index: usize,
     ) -> Option<HostEvent> {
+        self.create_keyframe_event(index)
+            .filter(|_| self.streams[index].admit_keyframe_request(now))
+    }
+
+    pub fn create_keyframe_event(&self, index: usize) -> Option<HostEvent> {
         let rendition = match index.checked_sub(1) {
             Some(lower_index) => {
                 Some(self.descriptor.list_renditions().get(lower_index)?.name.clone())
             }
             None => None,
         };
-        self.streams[index].admit_keyframe_request(now).then(|| HostEvent::KeyframeRequested {
+        Some(HostEvent::KeyframeRequested {
             track: self.descriptor.local_name().to_owned(),
             rendition,
         })

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, StreamId};
 use trackmesh_protocol::limits::{DELIVERY_DEADLINE, MAX_FRAME_BYTES};
 use trackmesh_protocol::time::MonotonicTime;
 use trackmesh_transport::InboundMessage;
 
+use crate::delivery::KeyframeRequest;
 use crate::links::FRAME_LIFETIME;
 use crate::message::{
     FragmentHeader, FrameDecryptor, FrameHeader, Holding, PARITY_GROUP_COUNT, assemble_frame,
@@ -25,6 +26,9 @@ const INITIAL_FRAGMENT_CAPACITY: usize = 8;
 /// A frame of this age no longer waits for earlier ones. It leaves two maintenance intervals
 /// before `FRAME_LIFETIME`.
 const MAX_REORDER_AGE: Duration = FRAME_LIFETIME.saturating_sub(Duration::from_millis(20));
+/// From this age on, a missing frame that later ones have passed causes an early keyframe request.
+/// A retransmission on a link within one continent arrives sooner.
+const EARLY_REQUEST_AGE: Duration = Duration::from_millis(200);
 
 pub(crate) struct CachedFrame {
     number: u64,
@@ -366,13 +370,27 @@ impl FrameWindow {
         Some(anchor.captured_at + (next.captured_at - anchor.captured_at).mul_f64(fraction))
     }
 
-    /// Returns whether the frame at the cursor is lost, and later frames arrive without a keyframe.
-    pub fn needs_keyframe(&self, now: MonotonicTime) -> bool {
-        let is_lost = |captured_at| now - captured_at >= MAX_REORDER_AGE;
-        let iter_pending = || self.iter_frames(self.cursor.unwrap_or(0)).map(|(_, frame)| frame);
-        self.estimate_missing_capture_time().is_some_and(is_lost)
+    /// Returns a request if the frame at the cursor is lost or overdue, and later frames arrive without
+    /// a keyframe. While no frame arrives, a keyframe would only add to the queue that delays them.
+    pub fn find_keyframe_request(
+        &self,
+        now: MonotonicTime,
+        stream: StreamId,
+    ) -> Option<KeyframeRequest> {
+        let (cursor, age) = (self.cursor?, now - self.estimate_missing_capture_time()?);
+        let is_early = age < MAX_REORDER_AGE;
+        let captured_at = now - if is_early { EARLY_REQUEST_AGE } else { MAX_REORDER_AGE };
+        let iter_pending = || self.iter_frames(cursor).map(|(_, frame)| frame);
+        let is_usable_keyframe = |frame: &CachedFrame| {
+            frame.keyframe && (frame.captured_at > captured_at || is_early && frame.is_complete())
+        };
+        // A complete frame waits only for its segment, its edits or the previous rendition.
+        let is_overdue = || !self.get_frame(cursor).is_some_and(CachedFrame::is_complete);
+        (age >= EARLY_REQUEST_AGE
+            && (!is_early || is_overdue())
             && iter_pending().any(CachedFrame::is_complete)
-            && !iter_pending().any(|frame| frame.keyframe && !is_lost(frame.captured_at))
+            && !iter_pending().any(is_usable_keyframe))
+        .then_some(KeyframeRequest { stream, captured_at, is_early })
     }
 
     /// Returns the capture time of the newest frame that is known to exist.

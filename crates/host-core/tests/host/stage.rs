@@ -1,5 +1,6 @@
 //! H.264 through a model of the media stage. A payload's last byte says who encoded it.
 
+mod keyframe_requests;
 mod waiting_pictures;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -78,6 +79,7 @@ pub struct Show {
     inputs: Vec<Option<&'static str>>,
     first_timestamp: SessionTimestamp,
     frame_count: u64,
+    source_padding_bytes: usize,
     stages: BTreeMap<StreamId, StageModel>,
     jobs: VecDeque<(StreamId, StageJob)>,
     pub is_stage_hung: bool,
@@ -116,6 +118,7 @@ impl Show {
             has_b_frames,
             inputs: vec![None],
             frame_count: 0,
+            source_padding_bytes: 0,
             stages: BTreeMap::new(),
             jobs: VecDeque::new(),
             is_stage_hung: false,
@@ -149,7 +152,8 @@ impl Show {
                 if self.has_b_frames { B_FRAME_ORDER[position as usize] } else { position };
             let timestamp_us = Some(self.get_timestamp(self.frame_count - position + offset));
             let metadata = PublishMetadata { keyframe: position == 0, timestamp_us };
-            let payload = [0, 0, 1, if position == 0 { 0x65 } else { 0x41 }, b's'];
+            let mut payload = vec![0, 0, 1, if position == 0 { 0x65 } else { 0x41 }];
+            payload.resize(payload.len() + self.source_padding_bytes + 1, b's');
             let stale_reference_age = (self.ambiguous_index == Some(self.frame_count))
                 .then_some(Duration::from_millis(INTERVAL_MS));
             let annotations = FrameAnnotations { stale_reference_age, ..Default::default() };

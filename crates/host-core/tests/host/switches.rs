@@ -11,7 +11,7 @@ use crate::stage::Show;
 use crate::subscriptions::{build_current_route, build_subscription, change_manifest};
 
 /// Each rendition has a chain of hosts, so that the last one of a long chain gets its frames late.
-fn send_chains(network: &mut Network, chains: [&[usize]; 2]) {
+pub fn send_chains(network: &mut Network, chains: [&[usize]; 2]) {
     let routes = Vec::from_iter((0..).zip(chains).map(|(rendition, hosts)| {
         let nodes =
             Vec::from_iter(hosts.iter().zip(0..).map(|(host, parent)| (*host, parent, None)));
@@ -20,7 +20,7 @@ fn send_chains(network: &mut Network, chains: [&[usize]; 2]) {
     network.send_update(0, SessionUpdate::RoutesChanged { routes, removed: Vec::new() });
 }
 
-fn draw_camera(network: &mut Network, host_index: usize) {
+pub fn draw_camera(network: &mut Network, host_index: usize) {
     let slot = Slot {
         name: "main".into(),
         source: Some("h0/camera".into()),
