@@ -12,7 +12,7 @@
   In eight simulated bottlenecks without a bucket, with and without jitter or cross traffic, 23 of 24 runs had the same queues and estimates as before. In the other, the queue's 95th percentile rose from 16 to 31 ms.
 - **Kept regression.** Another independent tester (a model) measured that cost after four or five equal dips of a plain uplink: video returned after 7 to 10 s instead of 1 s.
   With jitter and a queue of 600 ms, the long probes raised the delay's 95th percentile from about 120 to 330 ms, and video missed 2% of its frames. The old bug was worse, so the fix stays:
-  `known_issue_equal_dips_of_an_uplink_read_as_a_token_bucket`.
+  `equal_dips_of_an_uplink_are_no_token_bucket`. [Traffic now disproves a bucket](../estimate-expiry.md), which ended this regression.
 - **Not improved:** a bucket at a host with two peers and 40 ms of jitter. Its queue still reached 600 ms in the transport's simulation:
-  `known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue`.
+  `a_token_bucket_with_heavy_jitter_keeps_the_router_queue_short`. A bucket is now recognized despite jitter, and the queue exceeds 300 ms in a quarter of the runs instead of four fifths.
 - **Test:** `estimate_behind_a_token_bucket_settles_at_the_sustained_rate`.

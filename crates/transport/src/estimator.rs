@@ -6,8 +6,10 @@
 
 mod capacity_probe;
 mod monitor;
+mod path_losses;
 mod series;
 mod symptom_probe;
+mod token_bucket;
 
 use std::time::Duration;
 
@@ -17,6 +19,7 @@ use self::monitor::{
     DELAY_TARGET, LONG_WINDOW, MAX_PAUSED_QUEUE_DURATION, Monitor, Observation, SETTLE_TIME,
 };
 pub use self::series::{BIN_DURATION, Sample, Window};
+use self::token_bucket::TokenBucket;
 use crate::packet::MAX_IP_PACKET_BYTES;
 
 /// The estimate as a share of a measured rate.
@@ -102,7 +105,7 @@ pub struct Estimator {
     /// The recent traffic without padding.
     pub load_bps: f64,
     pub cross_traffic: CrossTraffic,
-    /// The end of the last stall of this process.
+    /// The end of the last stall of this process that can affect the samples.
     pub stalled_at: MonotonicTime,
     /// Whether the packets of all senders keep their order, as in one queue at a downlink.
     pub is_queue_shared: bool,
@@ -121,21 +124,24 @@ pub struct Estimator {
     symptom_since: MonotonicTime,
     /// When loss alone last suggested that a downlink without an estimate is full.
     suspected_at: MonotonicTime,
-    /// The capacity at the last overload.
-    sustained_bps: f64,
+    bucket: TokenBucket,
     /// The capacity that the last overload or failed probe measured, until a probe exceeds it.
     ceiling_bps: Option<f64>,
     /// The rate of the next capacity probe as a multiple of the estimate.
     gain: f64,
-    /// Lengthens the probes above `ceiling_bps`.
-    hold_factor: u32,
+    /// The capacity probes that have failed since one passed or the estimate fell.
+    failed_probe_count: u32,
     /// The consecutive capacity probes whose padding was not sent.
     unsent_probe_count: u32,
     /// The time and rate of the last call of `verify_rate`.
     requested_probe: Option<(MonotonicTime, f64)>,
     /// The time of the last decrease or the end of the last probe.
     changed_at: MonotonicTime,
+    /// The usual cross traffic that the estimate last had to leave room for.
+    earlier_cross_bps: f64,
     probe_interval: Duration,
+    /// The time of the last decrease, or of the last increase of an estimate that limited the load.
+    stable_since: MonotonicTime,
 }
 
 impl Estimator {
@@ -165,14 +171,16 @@ impl Estimator {
                 is_verified: true,
             },
             symptom_since: MonotonicTime::MAX,
-            sustained_bps: 0.0,
+            bucket: TokenBucket::NONE,
             ceiling_bps: None,
             gain: capacity_probe::MAX_GAIN,
-            hold_factor: 1,
+            failed_probe_count: 0,
             unsent_probe_count: 0,
             requested_probe: None,
             changed_at: now,
+            earlier_cross_bps: 0.0,
             probe_interval: Duration::ZERO,
+            stable_since: MonotonicTime::MIN,
         }
     }
 
@@ -192,6 +200,7 @@ impl Estimator {
     pub fn set_estimate(&mut self, estimate_bps: f64) {
         self.estimate_bps = estimate_bps.min(self.limit_bps);
         self.highest_bps = self.highest_bps.min(estimate_bps);
+        self.earlier_cross_bps = self.earlier_cross_bps.max(self.cross_traffic.usual_bps);
         self.ceiling_bps = self.ceiling_bps.map(|bps| bps.min(estimate_bps / UTILIZATION));
     }
 
@@ -234,6 +243,7 @@ impl Estimator {
         }
         let observation = self.monitor.observe_windows(self.compute_packet_time())?;
         let Observation { horizon, short, long, has_queue, .. } = observation;
+        self.bucket.record_traffic(&observation);
         let was_probing = self.probe.is_some();
         // The base delay is part of each exit time.
         let probe =
@@ -253,13 +263,7 @@ impl Estimator {
             let delivered_bps = long.compute_delivery_bps().min(self.estimate_bps);
             (self.overload, self.highest_bps) = (None, self.highest_bps.max(delivered_bps));
         }
-        // A very slow bottleneck and a stall of this process also leave gaps between packets. A
-        // broadcast on the same uplink cannot wait until the cause is known.
-        let is_backlog = self.scope == Scope::Uplink
-            && observation.may_be_backlog
-            && self.cross_traffic.usual_bps < MIN_ESTIMATE_BPS
-            && long.compute_delivery_bps() > long.offered_bps * MIN_BACKLOG_DELIVERY_SHARE
-            && now > self.stalled_at + MAX_PAUSED_QUEUE_DURATION;
+        let is_backlog = self.is_backlog(now, &observation);
         let is_filling = (observation.is_growing || observation.is_overflowing)
             && observation.queue_duration >= self.compute_min_queue_duration(&observation)
             && !is_harmless
@@ -290,6 +294,26 @@ impl Estimator {
         (self.decrease.latest_at == now || has_probe_queued).then_some(short)
     }
 
+    /// Returns whether a recent stall explains a queue or loss.
+    fn is_backlog(&self, now: MonotonicTime, observation: &Observation) -> bool {
+        let long = &observation.long;
+        match self.scope {
+            // A very slow bottleneck and a stall of this process also leave gaps between packets. A
+            // broadcast on the same uplink cannot wait until the cause is known.
+            Scope::Uplink => {
+                observation.may_be_backlog
+                    && self.cross_traffic.usual_bps < MIN_ESTIMATE_BPS
+                    && long.compute_delivery_bps() > long.offered_bps * MIN_BACKLOG_DELIVERY_SHARE
+                    && now > self.stalled_at + MAX_PAUSED_QUEUE_DURATION
+            }
+            // The peers send again what the socket has dropped during a stall of this process.
+            Scope::Downlink => {
+                now < self.stalled_at + OVERLOAD_MEMORY
+                    && observation.queue_duration < MAX_PAUSED_QUEUE_DURATION
+            }
+        }
+    }
+
     fn compute_min_queue_duration(&self, observation: &Observation) -> Duration {
         match self.scope {
             Scope::Uplink => {
@@ -316,8 +340,8 @@ impl Estimator {
             self.decrease.allowance.is_some_and(|it| jitter > it + DELAY_TARGET * 3 / 2);
         // A queue also drains while its sender stalls.
         let drain_bps = (self.monitor.series)
-            .measure_drain_bps(observation.horizon, observation.margin, self.sustained_bps)
-            .filter(|bps| *bps > FAST_DRAIN_FACTOR * self.sustained_bps)
+            .measure_drain_bps(observation.horizon, observation.margin, self.bucket.sustained_bps)
+            .filter(|bps| *bps > FAST_DRAIN_FACTOR * self.bucket.sustained_bps)
             .filter(|_| self.scope == Scope::Uplink && now > self.stalled_at + LONG_WINDOW);
         if observation.short.is_explained || is_jitter {
             self.undo_decrease(now, f64::INFINITY);
@@ -391,11 +415,16 @@ impl Estimator {
                 self.decrease.is_verified = false;
             }
             self.decrease_count += u64::from(estimate_bps < self.estimate_bps);
-            self.update_hold_factor(capacity_bps, observation);
+            // Beside a broadcast, noisy capacities agree by chance, and a long probe would delay it.
+            match self.get_noisy_broadcast_bps() {
+                Some(_) => self.bucket = TokenBucket::NONE,
+                None => self.bucket.compare_overload(self.estimate_bps, capacity_bps),
+            }
         }
         self.ceiling_bps = Some(capacity_bps.min(self.estimate_bps / UTILIZATION));
-        (self.estimate_bps, self.sustained_bps) = (estimate_bps, capacity_bps);
+        (self.estimate_bps, self.bucket.sustained_bps) = (estimate_bps, capacity_bps);
         self.overload = Some(observation.short);
+        (self.failed_probe_count, self.stable_since) = (0, now);
         self.decrease =
             Decrease { latest_at: now, allowance: None, is_trial: false, ..self.decrease };
         self.end_probe(now, MIN_GAIN, self.get_reaction_time());
@@ -448,6 +477,7 @@ impl Estimator {
 
     fn end_probe(&mut self, now: MonotonicTime, next_gain: f64, interval: Duration) {
         (self.probe, self.changed_at, self.probe_interval) = (None, now, interval);
+        self.earlier_cross_bps = self.cross_traffic.usual_bps;
         self.gain = next_gain.clamp(MIN_GAIN, capacity_probe::MAX_GAIN);
     }
 }

@@ -15,7 +15,7 @@ use super::{
 /// Each success squares the gain, up to this value.
 pub(super) const MAX_GAIN: f64 = 2.0;
 /// The least multiple of a measured capacity that no error of the measurement lets pass.
-const DECISIVE_GAIN: f64 = 1.3;
+pub(super) const DECISIVE_GAIN: f64 = 1.3;
 /// Three packets in one probe. The measurement cannot resolve a smaller step.
 const MIN_STEP_BPS: f64 = 100e3;
 /// Beside a broadcast, a probe adds at most this share of the uplink, plus a share for noise. The
@@ -23,28 +23,30 @@ const MIN_STEP_BPS: f64 = 100e3;
 const MAX_STEP_SHARE: f64 = 0.15;
 /// The padding of failed probes takes at most this share of the estimate.
 const PADDING_SHARE: f64 = 0.055;
-/// Probes have this interval unless the load exceeds `BUSY_SHARE` of the estimate, or the estimate
-/// has fallen by `DECISIVE_GAIN`.
-const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(30);
-const BUSY_SHARE: f64 = 0.6;
-/// A downlink that needs probes has subscriptions that wait for them.
+/// No estimate below the demand lasts longer without a probe.
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(14);
+/// The same for an uplink's estimate that has fallen by `DECISIVE_GAIN`.
+const MAX_FALLEN_PROBE_INTERVAL: Duration = Duration::from_secs(3);
+/// The same for a downlink, which has subscriptions that wait for the probe.
 const MAX_DOWNLINK_PROBE_INTERVAL: Duration = Duration::from_millis(1500);
+/// A downlink without an estimate is tested at most this often.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
+/// An estimate may limit a load above this share of it.
+const BUSY_SHARE: f64 = 0.6;
 /// A probe that delivers less of its rate has not tested it.
 const MIN_SENT_SHARE: f64 = 0.88;
 /// Peers without spare uplink send no padding. After this many probes, real traffic tests the rate.
 const MAX_UNSENT_PROBE_COUNT: u32 = 3;
 /// Noise hides a slight overload, so it lowers the utilization by up to this share.
 const MAX_NOISE_SHARE: f64 = 0.08;
-/// Each overload after a probe that a token bucket passed triples `hold_factor`, up to this value.
-const MAX_HOLD_FACTOR: u32 = 6;
 
 impl Estimator {
     /// Starts a probe if one is due.
     pub(super) fn start_capacity_probe(&mut self, now: MonotonicTime, observation: &Observation) {
         let Some(rate_bps) = self.select_probe_rate(now, observation) else { return };
         let mut probe = self.create_probe(now, observation, rate_bps);
-        if self.ceiling_bps.is_some_and(|bps| rate_bps > bps) {
-            probe.duration *= self.hold_factor;
+        if self.bucket.is_suspected() && self.ceiling_bps.is_some_and(|bps| rate_bps > bps) {
+            probe.duration = self.bucket.lengthen_probe(probe.duration, rate_bps);
         }
         if self.is_decrease_in_doubt(now) {
             let result_at = now + probe.duration.min(SETTLE_TIME) + LONG_WINDOW * 3 / 5;
@@ -80,9 +82,7 @@ impl Estimator {
         }
         // A downlink carries no broadcast, so its probes need less care.
         // An idle uplink that has fallen needs less padding for a probe that fails sooner.
-        let has_fallen = self.highest_bps > DECISIVE_GAIN * self.estimate_bps;
-        let is_busy = self.load_bps > BUSY_SHARE * self.estimate_bps;
-        let is_gentle = self.scope == Scope::Uplink && (is_busy || !has_fallen);
+        let is_gentle = self.scope == Scope::Uplink && (self.is_busy() || !self.has_fallen());
         let min_gain = if is_gentle { MIN_GAIN } else { MIN_GAIN * MIN_GAIN };
         // Noise lowers what a probe proves, and hides the queue of a small one.
         let noise_gain = (UTILIZATION / self.compute_utilization(observation)).powi(2);
@@ -90,21 +90,16 @@ impl Estimator {
         let step_bps = step_bps.max(self.estimate_bps + MIN_STEP_BPS);
         let is_in_doubt =
             self.is_decrease_in_doubt(now) && self.get_confirmed_bps(now) > self.estimate_bps;
+        let is_bucket = self.bucket.is_suspected();
         let min_bps = step_bps.max(match self.ceiling_bps {
-            // A token bucket passes a slight excess for long.
-            Some(_) if self.hold_factor > 1 => DECISIVE_GAIN * self.sustained_bps,
+            Some(_) if is_bucket => self.select_bucket_gain(now) * self.bucket.sustained_bps,
             // Two probes undo a brief decrease before it is confirmed.
             Some(ceiling_bps) if is_in_doubt => DECISIVE_GAIN * ceiling_bps,
-            None if is_in_doubt && self.hold_factor == 1 => self.decrease.earlier_bps,
+            None if is_in_doubt && !is_bucket => self.decrease.earlier_bps,
             _ => 0.0,
         });
-        let is_needed = self.scope == Scope::Downlink
-            || self.ceiling_bps.is_none_or(|bps| bps > min_bps)
-            || self.gain > MIN_GAIN
-            || has_fallen
-            || is_busy;
-        let interval = if is_needed { self.probe_interval } else { IDLE_PROBE_INTERVAL };
         let mut rate_bps = match self.ceiling_bps {
+            Some(_) if is_bucket => min_bps,
             Some(ceiling_bps) => ceiling_bps.min(MAX_GAIN * self.estimate_bps),
             None => self.gain * noise_gain * self.estimate_bps,
         };
@@ -114,16 +109,61 @@ impl Estimator {
             rate_bps = rate_bps.min(self.highest_bps);
         }
         if let Some(broadcast_bps) = self.get_noisy_broadcast_bps() {
-            // Stalls cluster, and a probe would add its padding to their backlog.
-            if observation.may_be_backlog && self.ceiling_bps.is_some() {
-                return None;
-            }
             let max_step_bps = MAX_STEP_SHARE * (self.estimate_bps + broadcast_bps);
             rate_bps = rate_bps.min(noise_gain * (self.estimate_bps + max_step_bps));
         }
-        let is_due = now >= self.changed_at + interval
+        let is_due = now >= self.changed_at + self.select_probe_interval(observation, min_bps)
             && self.estimate_bps < self.demand_bps.min(self.limit_bps);
         is_due.then_some(rate_bps.min(MIN_GAIN * self.demand_bps).max(min_bps))
+    }
+
+    fn has_fallen(&self) -> bool {
+        self.highest_bps > DECISIVE_GAIN * self.estimate_bps
+    }
+
+    fn is_busy(&self) -> bool {
+        self.load_bps > BUSY_SHARE * self.estimate_bps
+    }
+
+    /// A token bucket passes a slight excess for long. But equal dips resemble one, and their link
+    /// may have room for no more, so the probes alternate.
+    fn select_bucket_gain(&self, now: MonotonicTime) -> f64 {
+        let expects_room = self.has_fallen() && now < self.stable_since + MAX_PROBE_INTERVAL / 2;
+        if expects_room || self.failed_probe_count.is_multiple_of(2) {
+            DECISIVE_GAIN
+        } else {
+            MIN_GAIN
+        }
+    }
+
+    /// Returns the time from `changed_at` to a probe of at least `min_bps`. It grows with the age
+    /// of the estimate, and nothing extends it beyond `MAX_PROBE_INTERVAL`.
+    fn select_probe_interval(&self, observation: &Observation, min_bps: f64) -> Duration {
+        let freed_bps = self.earlier_cross_bps - self.cross_traffic.usual_bps;
+        let is_searching = self.scope == Scope::Downlink
+            || self.failed_probe_count == 0
+            || self.gain > MIN_GAIN
+            || self.limit_bps.is_finite() && self.is_busy()
+            || self.ceiling_bps.is_none_or(|bps| bps > min_bps && !self.bucket.is_suspected());
+        let interval = if self.estimate_bps + freed_bps > MIN_GAIN * MIN_GAIN * self.estimate_bps {
+            LONG_WINDOW
+        } else if self.has_fallen() {
+            self.probe_interval.min(MAX_FALLEN_PROBE_INTERVAL)
+        } else if is_searching {
+            self.probe_interval
+        } else {
+            self.probe_interval.max((self.changed_at - self.stable_since) / 2)
+        };
+        // Stalls cluster, and a probe would add its padding to their backlog.
+        let awaits_stall = observation.may_be_backlog
+            && self.ceiling_bps.is_some()
+            && self.get_noisy_broadcast_bps().is_some();
+        let min_interval = match (awaits_stall, self.has_fallen()) {
+            (false, _) => Duration::ZERO,
+            (true, true) => OVERLOAD_MEMORY,
+            (true, false) => MAX_PROBE_INTERVAL / 2,
+        };
+        interval.clamp(min_interval, MAX_PROBE_INTERVAL)
     }
 
     /// Returns the estimate as a share of a measured rate.
@@ -131,18 +171,6 @@ impl Estimator {
         let noise_share = 0.8 * observation.allowance.div_duration_f64(LONG_WINDOW);
         UTILIZATION
             - if self.scope == Scope::Uplink { noise_share.min(MAX_NOISE_SHARE) } else { 0.0 }
-    }
-
-    /// Lengthens the probes if they have passed a rate that the bottleneck did not sustain.
-    pub(super) fn update_hold_factor(&mut self, capacity_bps: f64, observation: &Observation) {
-        let is_exact =
-            self.scope == Scope::Downlink || observation.allowance < DELAY_TARGET * 5 / 4;
-        let is_repeated = is_exact && (capacity_bps / self.sustained_bps - 1.0).abs() < 0.15;
-        if !is_repeated {
-            self.hold_factor = 1;
-        } else if self.estimate_bps > 1.03 * capacity_bps.max(self.sustained_bps) {
-            self.hold_factor = MAX_HOLD_FACTOR.min(3 * self.hold_factor);
-        }
     }
 
     pub(super) fn evaluate_capacity_probe(
@@ -170,24 +198,29 @@ impl Estimator {
                 .iter()
                 .any(|window| observation.exceeds_loss(window, expected_loss));
         let has_failed = has_queue || has_loss;
-        if has_queue && observation.is_paused {
+        // The backlog of a stall leaves faster than the probe is sent.
+        let is_backlog = observation.is_paused
+            || observation.may_be_backlog && short.offered_bps > MIN_GAIN * probe.rate_bps;
+        if has_queue && is_backlog {
             self.end_probe(now, self.gain, LONG_WINDOW);
         } else if self.estimate_bps.is_infinite() {
             // The heartbeats before the probe are too few to have shown random loss.
             let is_full =
                 has_queue || has_loss && observation.exceeds_loss(&during, 1.0 - MIN_SENT_SHARE);
-            if is_full && elapsed >= SHORT_WINDOW + allowance {
+            if is_full && self.monitor.has_met_pause(observation, probe.starts_at, &during) {
+                self.end_probe(now, MIN_GAIN, OVERLOAD_MEMORY);
+            } else if is_full && elapsed >= SHORT_WINDOW + allowance {
                 let capacity_bps =
                     self.compute_capacity_bps(&short).max(self.compute_capacity_bps(&during));
                 if capacity_bps > MIN_SENT_SHARE * probe.rate_bps {
-                    return self.end_probe(now, MIN_GAIN, IDLE_PROBE_INTERVAL);
+                    return self.end_probe(now, MIN_GAIN, VERIFICATION_INTERVAL);
                 }
                 self.estimate_bps = (UTILIZATION * capacity_bps).max(MIN_ESTIMATE_BPS);
                 (self.ceiling_bps, self.decrease_count) =
                     (Some(capacity_bps), self.decrease_count + 1);
                 self.end_probe(now, MIN_GAIN, OVERLOAD_MEMORY);
             } else if horizon >= probe.get_end_time() {
-                self.end_probe(now, MIN_GAIN, IDLE_PROBE_INTERVAL);
+                self.end_probe(now, MIN_GAIN, VERIFICATION_INTERVAL);
             }
         } else if has_failed && self.is_initial_estimate() {
             let capacity_bps = self.compute_capacity_bps(if has_queue { &recent } else { &during });
@@ -203,12 +236,25 @@ impl Estimator {
             let is_undrained = probe.before.least_delay > self.monitor.base_delay + margin / 3;
             let is_slower = elapsed >= SHORT_WINDOW + allowance
                 && self.compute_capacity_bps(&during) < self.estimate_bps;
-            if self.scope == Scope::Uplink && (is_undrained || is_slower) {
+            let has_stalled = self.stalled_at + LONG_WINDOW > probe.starts_at;
+            if self.scope == Scope::Uplink && (is_undrained || is_slower) && !has_stalled {
                 self.estimate_bps =
                     (UTILIZATION * self.estimate_bps).max(MIN_ESTIMATE_BPS.min(self.estimate_bps));
             }
             self.record_ceiling(now, probe, capacity_bps.max(self.estimate_bps));
         } else if horizon >= probe.get_end_time() {
+            // The loss of one path says nothing about the bottleneck.
+            let during = match observation.is_loss_confined {
+                true => Window { loss: during.loss.min(self.monitor.base_loss), ..during },
+                false => during,
+            };
+            let is_spoiled = self.scope == Scope::Uplink
+                && is_backlog
+                && observation.may_be_backlog
+                && self.measure_rate_bps(&during) < MIN_GAIN * self.estimate_bps;
+            if is_spoiled {
+                return self.end_probe(now, self.gain, LONG_WINDOW);
+            }
             let has_short_queue =
                 short.least_delay > base_delay + margin * 2 / 5 && during.delay_slope > 0.0;
             let has_slight_loss = during.loss
@@ -236,10 +282,13 @@ impl Estimator {
             Scope::Downlink => !is_full && during.offered_bps < MIN_SENT_SHARE * probe.rate_bps,
         };
         self.unsent_probe_count = if is_unsent { self.unsent_probe_count + 1 } else { 0 };
-        let rate_bps = match self.unsent_probe_count > MAX_UNSENT_PROBE_COUNT {
-            true => probe.rate_bps,
-            false => probe.rate_bps.min(self.measure_rate_bps(during)),
+        let assumed_bps = match self.scope {
+            _ if self.unsent_probe_count <= MAX_UNSENT_PROBE_COUNT => 0.0,
+            // Stalls of either end have spoiled the probes, so only an earlier rate returns.
+            Scope::Uplink => self.highest_bps,
+            Scope::Downlink => probe.rate_bps,
         };
+        let rate_bps = probe.rate_bps.min(self.measure_rate_bps(during).max(assumed_bps));
         let is_complete = rate_bps > MIN_SENT_SHARE * probe.rate_bps;
         let (previous_bps, utilization) =
             (self.estimate_bps, self.compute_utilization(observation));
@@ -247,14 +296,21 @@ impl Estimator {
             true => self.limit_bps,
             false => previous_bps.max(utilization * rate_bps),
         };
+        if self.estimate_bps > 1.03 * previous_bps && self.load_bps > BUSY_SHARE * previous_bps {
+            self.stable_since = now;
+        }
         // Far below the limit or an earlier capacity, the gain rises faster.
         let known_bps = if self.limit_bps.is_finite() { self.limit_bps } else { self.highest_bps };
         let exponent = if known_bps > DECISIVE_GAIN * self.estimate_bps { 3 } else { 2 };
         let gain = rate_bps / previous_bps;
         let is_unchanged = self.estimate_bps < 1.01 * previous_bps && !is_unsent;
         if is_full || is_unchanged && (is_complete || self.scope == Scope::Uplink) {
-            self.record_ceiling(now, probe, rate_bps);
-        } else if !is_complete {
+            return self.record_ceiling(now, probe, rate_bps);
+        }
+        if is_complete {
+            self.failed_probe_count = 0;
+        }
+        if !is_complete {
             self.ceiling_bps.take_if(|bps| *bps * MIN_GAIN < rate_bps);
             self.end_probe(now, gain.max(self.gain), Duration::ZERO);
         } else if self.ceiling_bps.is_some_and(|bps| bps >= probe.rate_bps)
@@ -270,11 +326,14 @@ impl Estimator {
     /// Ends a probe that has met the bottleneck.
     fn record_ceiling(&mut self, now: MonotonicTime, probe: &Probe, capacity_bps: f64) {
         (self.ceiling_bps, self.decrease.is_verified) = (Some(capacity_bps), true);
+        (self.failed_probe_count, self.unsent_probe_count) = (self.failed_probe_count + 1, 0);
         let padding_share = (probe.rate_bps - self.load_bps).max(0.0) / self.estimate_bps;
         // Noise alone leaves room for `MIN_GAIN`, and each further probe would delay a broadcast.
         let min_gain =
             MIN_GAIN * if self.get_noisy_broadcast_bps().is_some() { MIN_GAIN } else { 1.0 };
-        let interval = match capacity_bps > min_gain * self.estimate_bps {
+        // What a token bucket passed before it was empty is no rate to try next.
+        let is_bucket = self.scope == Scope::Uplink && self.bucket.is_suspected();
+        let interval = match capacity_bps > min_gain * self.estimate_bps && !is_bucket {
             true => LONG_WINDOW,
             false => (now - probe.starts_at)
                 .min(LONG_WINDOW)

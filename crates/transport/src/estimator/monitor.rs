@@ -27,6 +27,8 @@ pub const MAX_PAUSED_QUEUE_DURATION: Duration = Duration::from_millis(1500);
 pub struct Observation {
     /// The start of their last bin.
     pub horizon: MonotonicTime,
+    /// The time since the previous `horizon`.
+    pub elapsed: Duration,
     pub short: Window,
     pub long: Window,
     /// `short`, extended to the time in which the bottleneck was neither idle nor paused.
@@ -52,6 +54,8 @@ pub struct Observation {
     pub is_standing: bool,
     pub has_short_loss: bool,
     pub has_long_loss: bool,
+    /// Whether one of several paths has nearly all the loss.
+    pub is_loss_confined: bool,
     is_loss_shared: bool,
 }
 
@@ -120,6 +124,20 @@ impl Monitor {
         self.earlier_allowance > DELAY_TARGET * 3 / 2
     }
 
+    /// Returns whether a pause of the path or of a process has lowered the rate of `window`, which
+    /// follows `start`, or has left a backlog in it. A very slow bottleneck also leaves gaps, but
+    /// its queue lasts.
+    pub fn has_met_pause(
+        &self,
+        observation: &Observation,
+        start: MonotonicTime,
+        window: &Window,
+    ) -> bool {
+        (self.stalled_at + LONG_WINDOW > start
+            || window.longest_gap > MAX_PACKET_GAP + observation.margin)
+            && observation.queue_duration < MAX_PAUSED_QUEUE_DURATION
+    }
+
     pub fn restart_busy_period(&mut self) {
         self.busy_since = self.horizon;
     }
@@ -172,13 +190,17 @@ impl Monitor {
             && short.delay_slope > MIN_SLOPE
             && !excess_growth.is_zero();
         self.has_grown = self.is_delayed && (self.has_grown || is_growing);
-        let is_loss_shared = self.series.is_loss_shared(self.peer_count, horizon - LONG_WINDOW);
+        let is_loss_confined =
+            self.peer_count > 1 && self.series.path_losses.is_confined_to_one_path();
+        let is_loss_shared =
+            !is_loss_confined && self.series.is_loss_shared(self.peer_count, horizon - LONG_WINDOW);
         let [has_short_loss, has_long_loss] =
             [&short, &long].map(|window| is_loss_shared && exceeds_loss(window, self.base_loss));
         self.has_loss = has_short_loss || has_long_loss;
         let queue_duration = horizon - self.queued_since;
         Some(Observation {
             horizon,
+            elapsed,
             short,
             long,
             busy,
@@ -202,6 +224,7 @@ impl Monitor {
                     || queue_duration > MAX_PAUSED_QUEUE_DURATION),
             has_short_loss,
             has_long_loss,
+            is_loss_confined,
             is_loss_shared,
         })
     }

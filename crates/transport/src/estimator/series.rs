@@ -5,6 +5,8 @@ use std::time::Duration;
 use trackmesh_protocol::ids::HostId;
 use trackmesh_protocol::time::MonotonicTime;
 
+use super::path_losses::PathLosses;
+
 pub const BIN_DURATION: Duration = Duration::from_millis(25);
 const BIN_COUNT: usize = 64;
 /// A window ends where a majority of the peers has reported, or this many.
@@ -113,6 +115,7 @@ pub struct Series {
     bins: Box<[Option<Bin>; BIN_COUNT]>,
     reporting_peers: RecentPeers,
     lossy_peers: RecentPeers,
+    pub path_losses: PathLosses,
 }
 
 fn to_bin_index(time: MonotonicTime) -> i64 {
@@ -126,6 +129,7 @@ impl Series {
             bins: Box::new([None; BIN_COUNT]),
             reporting_peers: RecentPeers::EMPTY,
             lossy_peers: RecentPeers::EMPTY,
+            path_losses: PathLosses::default(),
         }
     }
 
@@ -150,6 +154,7 @@ impl Series {
             loss_variance: lost_bytes * lost_bytes,
         };
         self.reporting_peers.record_event(peer, exit_at);
+        self.path_losses.record_sample(sample);
         if sample.lost_bytes > 0 {
             self.lossy_peers.record_event(peer, exit_at);
         }

@@ -84,6 +84,12 @@ impl Estimator {
             return;
         }
         if is_full || needs_room || is_collapsed {
+            // A downlink's estimate sheds at once, so a doubtful probe is repeated.
+            if self.scope == Scope::Downlink
+                && self.monitor.has_met_pause(observation, probe.starts_at, &during)
+            {
+                return self.end_probe(now, self.gain, Duration::ZERO);
+            }
             // Loss that increases during a probe resembles a bottleneck, so a second one follows.
             if self.estimate_bps.is_infinite()
                 && !self.is_queue_shared

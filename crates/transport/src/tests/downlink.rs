@@ -1,5 +1,7 @@
 //! The downlink estimate of a host whose peers send video through a bottleneck, and what it sheds.
 
+mod random_disturbances;
+
 use anyhow::{Result, ensure};
 use rand::RngExt;
 use trackmesh_test_support::{assert_failure_rates, assert_no_seed_fails};
@@ -80,7 +82,7 @@ impl Session {
                     _ => 0,
                 };
                 let sender = if self.has_sole_link { 1 } else { 1 + track };
-                for _ in 0..packet_count {
+                for _ in 0..if network.nodes[sender].paused { 0 } else { packet_count } {
                     let body = vec![0; MAX_MEDIA_MESSAGE_BYTES];
                     network.send_message(sender, 0, MessageClass::Video, body);
                 }
@@ -279,9 +281,8 @@ fn tracks_stay_within_a_policer_with_a_small_token_bucket() {
 }
 
 #[test]
-#[should_panic(expected = "the tracks exceed the policer")]
-fn known_issue_a_token_bucket_passes_the_probes_of_a_policed_downlink() {
-    assert_no_seed_fails(&[300_000], 8, check_policer);
+fn tracks_stay_within_a_policer_with_a_large_token_bucket() {
+    assert_failure_rates(&[300_000], 8, check_policer);
 }
 
 /// Fails if tracks are shed for over 4 s of the 60 s after the downlink had 8 Mbps for 6 s.

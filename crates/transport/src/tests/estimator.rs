@@ -7,6 +7,8 @@ mod lasting_decrease;
 mod no_bottleneck;
 mod no_limit;
 mod path_pauses;
+mod publisher;
+mod random_disturbances;
 mod recovery;
 
 use anyhow::{Context, Result, ensure};

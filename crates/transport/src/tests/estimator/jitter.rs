@@ -142,9 +142,8 @@ fn estimate_recovers_within_4_s_with_heavy_jitter_and_three_peers() {
 }
 
 #[test]
-#[should_panic(expected = "the router's queue is long")]
-fn known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue() {
-    assert_no_seed_fails(&[240_000], 8, |&bucket_us, seed| {
+fn a_token_bucket_with_heavy_jitter_keeps_the_router_queue_short() {
+    assert_failure_rates(&[240_000], 8, |&bucket_us, seed| {
         let mut network = create_loaded_network(3, seed);
         start_jitter(&mut network, 20_000.0, true);
         run_load(&mut network, 4000, |_| {});

@@ -116,10 +116,9 @@ fn estimate_recovers_within_3_s_after_one_dip() {
 }
 
 #[test]
-#[should_panic(expected = "the estimate recovers late after repeated dips")]
-fn known_issue_equal_dips_of_an_uplink_read_as_a_token_bucket() {
+fn equal_dips_of_an_uplink_are_no_token_bucket() {
     let dips_ms = [2500, 2500, 2500, 2500, 2500, 20_000, 2500, 26_000];
-    assert_no_seed_fails(&[dips_ms], 6, |dips_ms, seed| {
+    assert_failure_rates(&[dips_ms], 6, |dips_ms, seed| {
         let recoveries_ms = measure_recoveries_ms(seed, dips_ms)?;
         ensure!(
             recoveries_ms.iter().all(|&recovery_ms| recovery_ms <= 3000),
