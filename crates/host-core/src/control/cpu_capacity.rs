@@ -14,8 +14,12 @@ const TARGET_SHARE: f64 = 0.85;
 const RENEWAL_SHARE: f64 = 0.6;
 /// A capacity ends this long after its last confirmation. A plan fills it within this time.
 const CAPACITY_LIFETIME: Duration = Duration::from_millis(1500);
+/// The first copies of a track's renditions take at most this multiple of its source's bitrate.
+const RENDITION_BITRATE_FACTOR: u64 = 2;
 
 pub(crate) struct CpuCapacity {
+    /// The wire bitrate of the host's own tracks.
+    pub published_bps: u64,
     window_started_at: MonotonicTime,
     sent_bytes_at_start: u64,
     busy_time: Duration,
@@ -28,6 +32,7 @@ pub(crate) struct CpuCapacity {
 impl CpuCapacity {
     pub fn new(now: MonotonicTime) -> Self {
         Self {
+            published_bps: 0,
             window_started_at: now,
             sent_bytes_at_start: 0,
             busy_time: Duration::ZERO,
@@ -56,6 +61,9 @@ impl CpuCapacity {
             std::mem::replace(&mut self.previous_window, (busy_share, rate_bps));
         let sample_bps =
             ((rate_bps + previous_bps) / (busy_share + previous_share) * TARGET_SHARE) as u64;
+        // Without its first copies a track reaches nobody, and shedding them saves little time.
+        let sample_bps =
+            sample_bps.max(self.published_bps.saturating_mul(RENDITION_BITRATE_FACTOR));
         let lasting_share = busy_share.min(previous_share);
         if lasting_share >= RENEWAL_SHARE {
             self.expires_at = now + CAPACITY_LIFETIME;
@@ -103,6 +111,18 @@ mod tests {
             (0.9, 800, Some(1275)),
             (0.1, 50, Some(1275)),
         ]);
+    }
+
+    #[test]
+    fn a_capacity_leaves_room_for_the_own_tracks() {
+        let mut now = MonotonicTime(0);
+        let mut capacity = CpuCapacity { published_bps: 3_000_000, ..CpuCapacity::new(now) };
+        let capacities_bps = [30_000, 60_000].map(|sent_bytes| {
+            now += WINDOW_DURATION;
+            capacity.record_busy_time(WINDOW_DURATION);
+            capacity.update_capacity(now, sent_bytes)
+        });
+        assert_eq!(capacities_bps, [None, Some(6_000_000)]);
     }
 
     #[test]

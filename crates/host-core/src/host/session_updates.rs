@@ -330,7 +330,9 @@ impl Member {
         let host = self.host;
         self.endpoint
             .set_downlink_demand(sum_bitrates(&|track| track.subscriptions.contains_key(&host)));
-        self.endpoint.set_uplink_demand(sum_bitrates(&|track| track.publisher == host));
+        let published_bps = sum_bitrates(&|track| track.publisher == host);
+        self.endpoint.set_uplink_demand(published_bps);
+        self.reporter.cpu_capacity.published_bps = published_bps;
         let previous = std::mem::replace(&mut self.manifest, manifest.clone());
         for track in manifest.tracks.values().filter(|track| track.publisher == self.host) {
             self.lost_tracks.retain(|name, edits| !edits.belongs_to(name, track));
