@@ -291,7 +291,10 @@ impl Estimator {
             && self.probe.is_none()
             && self.monitor.is_delayed
             && (self.get_noisy_broadcast_bps().is_none() || self.was_recently_overloaded(now));
-        (self.decrease.latest_at == now || has_probe_queued).then_some(short)
+        // The packets that were sent before a decrease lengthen the queue after it.
+        let is_still_growing =
+            self.overload.is_some() && observation.is_growing && self.was_recently_overloaded(now);
+        (self.decrease.latest_at == now || has_probe_queued || is_still_growing).then_some(short)
     }
 
     /// Returns whether a recent stall explains a queue or loss.
@@ -335,6 +338,7 @@ impl Estimator {
         if !self.was_recently_overloaded(now) {
             return false;
         }
+        self.raise_required_jitter(observation);
         let jitter = observation.allowance.saturating_sub(2 * self.compute_packet_time());
         let is_jitter =
             self.decrease.allowance.is_some_and(|it| jitter > it + DELAY_TARGET * 3 / 2);
@@ -394,9 +398,17 @@ impl Estimator {
             if is_bounded { capacity_bps.max(min_bps) } else { capacity_bps },
             observation,
         );
-        let queue_delay = observation.short.least_delay.saturating_sub(self.monitor.base_delay);
-        self.decrease.allowance = allowance.map(|it| it.max(queue_delay.mul_f64(MIN_JITTER_SHARE)));
+        self.decrease.allowance = allowance;
+        self.raise_required_jitter(observation);
         true
+    }
+
+    /// The longer the queue becomes, the more jitter it takes to undo the decrease.
+    fn raise_required_jitter(&mut self, observation: &Observation) {
+        let queue_delay = observation.short.least_delay.saturating_sub(self.monitor.base_delay);
+        if let Some(allowance) = &mut self.decrease.allowance {
+            *allowance = queue_delay.mul_f64(MIN_JITTER_SHARE).max(*allowance);
+        }
     }
 
     fn handle_overload(

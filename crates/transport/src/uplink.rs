@@ -14,6 +14,9 @@ pub const INITIAL_UPLINK_BPS: u64 = 4_000_000;
 const MIN_DEMAND_BPS: f64 = 40e6;
 /// The share of the estimate that is withheld until the queue of an overload has drained.
 const DRAIN_SHARE: f64 = 0.6;
+/// Frames behind a longer queue miss their deadline anyway, so it drains at a higher share.
+const LONG_BACKLOG: Duration = Duration::from_millis(200);
+const LONG_BACKLOG_DRAIN_SHARE: f64 = 0.85;
 /// The periods over which the current and the usual rate of other traffic are averaged.
 const RECENT_PERIOD: Duration = Duration::from_millis(200);
 const USUAL_PERIOD: Duration = Duration::from_secs(1);
@@ -89,7 +92,11 @@ impl Uplink {
     }
 
     pub fn get_pacing_rate_bps(&self, now: MonotonicTime) -> u64 {
-        let share = if now < self.drain_until { 1.0 - DRAIN_SHARE } else { 1.0 };
+        let share = match self.drain_until - now {
+            Duration::ZERO => 1.0,
+            duration if duration <= LONG_BACKLOG.div_f64(DRAIN_SHARE) => 1.0 - DRAIN_SHARE,
+            _ => 1.0 - LONG_BACKLOG_DRAIN_SHARE,
+        };
         self.get_probe_rate_bps(now).unwrap_or((self.estimator.get_estimate_bps() * share) as u64)
     }
 
@@ -114,7 +121,9 @@ impl Uplink {
             let backlog =
                 Duration::from_secs_f64(backlog_s).saturating_sub(now - window.last_exit_at);
             let backlog = backlog.min(3 * window.last_delay);
-            self.drain_until = now + backlog.div_f64(DRAIN_SHARE);
+            self.drain_until = now
+                + backlog.saturating_sub(LONG_BACKLOG).div_f64(LONG_BACKLOG_DRAIN_SHARE)
+                + backlog.min(LONG_BACKLOG).div_f64(DRAIN_SHARE);
         } else if !self.estimator.monitor.is_delayed {
             self.drain_until = MonotonicTime::MIN;
         }

@@ -20,6 +20,18 @@ fn capacity_drop_is_detected_and_the_router_queue_drains() {
     });
 }
 
+#[test]
+fn a_long_router_queue_drains_within_1300_ms_and_stays_short() {
+    assert_failure_rates(&[4, 16], 6, |&node_count, seed| {
+        let mut network = create_loaded_network(node_count, seed);
+        set_uplink(&mut network, LIMIT_BPS / 6, 1_000_000);
+        run_load(&mut network, 1300, |_| {});
+        let (_, max_ms) = measure_router_queue(&mut network, 3000, 0);
+        ensure!(max_ms <= 100, "max_ms={max_ms}");
+        Ok(())
+    });
+}
+
 /// Returns the results of `measure_router_queue` beside 6 Mbps of cross traffic, and the estimate.
 fn measure_cross_traffic(seed: u64, duration_ms: i64) -> (i64, i64, u64) {
     let mut network = create_loaded_network(16, seed);
