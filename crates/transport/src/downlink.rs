@@ -64,7 +64,7 @@ impl Downlink {
     /// Returns the part of the capacity that must stay free of video.
     pub fn get_reserve_bps(&self) -> u64 {
         let share = self.estimator.overload.map_or(0.0, |window| {
-            OVERLOAD_SHARE * if window.last_delay >= LONG_QUEUE_DELAY { 2.0 } else { 1.0 }
+            OVERLOAD_SHARE * if window.extrapolate_delay() >= LONG_QUEUE_DELAY { 2.0 } else { 1.0 }
         });
         (self.get_capacity_bps().unwrap_or(0) as f64 * share) as u64
     }

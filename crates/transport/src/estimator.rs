@@ -50,6 +50,8 @@ const MIN_BACKLOG_LOAD_SHARE: f64 = 0.8;
 const MIN_JITTER_SHARE: f64 = 0.4;
 /// A shorter queue that drops nothing leaves frames on time.
 const MAX_HARMLESS_DELAY: Duration = Duration::from_millis(150);
+/// The growth of the delay at a load of 125%.
+const MIN_STEEP_SLOPE: f64 = 0.2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Scope {
@@ -253,7 +255,7 @@ impl Estimator {
             && short.loss <= self.monitor.base_loss;
         // An estimate would shed subscriptions that fill a downlink but still arrive in time.
         let is_harmless = self.estimate_bps.is_infinite()
-            && short.least_delay < self.monitor.base_delay + MAX_HARMLESS_DELAY
+            && self.predict_delay(&observation) < self.monitor.base_delay + MAX_HARMLESS_DELAY
             && !observation.has_short_loss;
         let has_symptom =
             observation.is_standing && !is_harmless || observation.has_long_loss && !is_past_loss;
@@ -317,6 +319,23 @@ impl Estimator {
         }
     }
 
+    /// Returns whether the queue that all senders share grows too fast to wait for more evidence.
+    fn is_steep(&self, observation: &Observation) -> bool {
+        self.is_queue_shared
+            && observation.is_growing
+            && observation.busy.delay_slope > MIN_STEEP_SLOPE
+            && !observation.may_be_backlog
+    }
+
+    /// Returns the delay that a packet which enters the queue now has at least.
+    fn predict_delay(&self, observation: &Observation) -> Duration {
+        let Observation { short, busy, .. } = observation;
+        match self.is_steep(observation) {
+            true => Window { delay_slope: busy.delay_slope, ..*short }.extrapolate_delay(),
+            false => short.least_delay,
+        }
+    }
+
     fn compute_min_queue_duration(&self, observation: &Observation) -> Duration {
         match self.scope {
             Scope::Uplink => {
@@ -325,6 +344,7 @@ impl Estimator {
             // The only sender must have time to claim the queue for its uplink.
             Scope::Downlink if self.monitor.peer_count < 2 => CONFIRMATION_DELAY,
             Scope::Downlink if self.estimate_bps.is_finite() => Duration::ZERO,
+            Scope::Downlink if self.is_steep(observation) => LONG_WINDOW / 2,
             Scope::Downlink if self.is_queue_shared => LONG_WINDOW,
             Scope::Downlink => CONFIRMATION_DELAY,
         }

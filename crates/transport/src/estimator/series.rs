@@ -79,6 +79,11 @@ pub struct Window {
 }
 
 impl Window {
+    /// Returns the delay of a packet that entered the queue when the window's last one left it.
+    pub fn extrapolate_delay(&self) -> Duration {
+        self.last_delay.div_f64(1.0 - self.delay_slope.clamp(0.0, 0.8))
+    }
+
     pub fn compute_delivery_bps(&self) -> f64 {
         self.offered_bps * (1.0 - self.loss)
     }

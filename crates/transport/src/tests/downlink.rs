@@ -110,6 +110,21 @@ fn bottleneck_is_measured_within_1200_ms() {
 }
 
 #[test]
+fn a_steep_overload_is_shed_before_its_queue_reaches_300_ms() {
+    assert_failure_rates(&[9_000_000], 8, |&capacity_bps, seed| {
+        let mut session = Session::new(seed, FAST_BPS, 1_000_000);
+        session.advance_ms(2000 + 97 * (seed % 20) as i64);
+        session.get_downlink().capacity_bps = capacity_bps;
+        for _ in 0..100 {
+            session.advance_ms(10);
+            let queue_ms = (session.get_downlink().idle_at_us - session.network.now_us) / 1000;
+            ensure!(queue_ms < 300, "queue_ms={queue_ms}");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn estimate_of_a_bottleneck_is_held_until_it_ends() {
     assert_failure_rates(&BOTTLENECKS, 3, |&(capacity_bps, queue_us), seed| {
         let mut session = Session::new(seed, capacity_bps, queue_us);
