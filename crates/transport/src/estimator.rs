@@ -293,9 +293,11 @@ impl Estimator {
             && self.probe.is_none()
             && self.monitor.is_delayed
             && (self.get_noisy_broadcast_bps().is_none() || self.was_recently_overloaded(now));
-        // The packets that were sent before a decrease lengthen the queue after it.
-        let is_still_growing =
-            self.overload.is_some() && observation.is_growing && self.was_recently_overloaded(now);
+        // The packets that were sent before a decrease lengthen the queue after it, until it overflows.
+        let is_still_growing = self.overload.is_some()
+            && observation.is_growing
+            && !observation.has_short_loss
+            && self.was_recently_overloaded(now);
         (self.decrease.latest_at == now || has_probe_queued || is_still_growing).then_some(short)
     }
 
@@ -366,6 +368,12 @@ impl Estimator {
         let drain_bps = (self.monitor.series)
             .measure_drain_bps(observation.horizon, observation.margin, self.bucket.sustained_bps)
             .filter(|bps| *bps > FAST_DRAIN_FACTOR * self.bucket.sustained_bps)
+            // The packets that a full queue has dropped did not drain from it.
+            .filter(|_| {
+                !observation.has_short_loss
+                    || observation.short.compute_delivery_bps()
+                        > MIN_GAIN * self.bucket.sustained_bps
+            })
             .filter(|_| self.scope == Scope::Uplink && now > self.stalled_at + LONG_WINDOW);
         if observation.short.is_explained || is_jitter {
             self.undo_decrease(now, f64::INFINITY);
@@ -378,7 +386,7 @@ impl Estimator {
 
     fn undo_decrease(&mut self, now: MonotonicTime, max_bps: f64) {
         self.estimate_bps = self.estimate_bps.max(self.decrease.earlier_bps.min(max_bps));
-        (self.ceiling_bps, self.overload) = (None, None);
+        (self.ceiling_bps, self.overload, self.bucket) = (None, None, TokenBucket::NONE);
         self.decrease.latest_at = MonotonicTime::MIN;
         self.monitor.restart_busy_period();
         match self.get_noisy_broadcast_bps() {

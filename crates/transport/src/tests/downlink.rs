@@ -4,7 +4,7 @@ mod random_disturbances;
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use trackmesh_test_support::{assert_failure_rates, assert_no_seed_fails};
+use trackmesh_test_support::assert_failure_rates;
 
 use super::network::{Downlink, Network};
 use crate::{MAX_MEDIA_MESSAGE_BYTES, MessageClass};
