@@ -131,16 +131,36 @@ fn even_overload_spends_no_copy_on_a_relay() {
     assert_eq!(list_relays(&session), []);
 }
 
+/// Sets whether hosts 0 to 5 and hosts 6 to 11 reach each other.
+fn set_group_reachability(session: &mut Session, is_reachable: bool) {
+    for (first, second) in (0..36).map(|index| (HostId(index / 6), HostId(6 + index % 6))) {
+        for (host, peer) in [(first, second), (second, first)] {
+            session.get_measurement_mut(host).links.get_mut(&peer).unwrap().reachable =
+                is_reachable;
+        }
+    }
+}
+
+#[test]
+fn performers_that_bridged_a_cut_leave_the_trees_after_it() {
+    for seed in 0..5 {
+        let mut session = Session::new(Parameters { performer_count: 20, ..REAL_SHOW }, seed);
+        let mut count_relays = |is_reachable| {
+            set_group_reachability(&mut session, is_reachable);
+            session.settle_plan();
+            list_relays(&session).len()
+        };
+        let [during_cut, after_cut] = [count_relays(false), count_relays(true)];
+        assert!(after_cut * 2 < during_cut, "seed={seed}, {during_cut} relays, then {after_cut}");
+    }
+}
+
 #[test]
 fn the_plan_routes_around_a_cut_between_two_groups() {
     for seed in 0..5 {
         let mut session = Session::new(Parameters { performer_count: 20, ..REAL_SHOW }, seed);
         session.settle_plan();
-        for (first, second) in (0..36).map(|index| (HostId(index / 6), HostId(6 + index % 6))) {
-            for (host, peer) in [(first, second), (second, first)] {
-                session.get_measurement_mut(host).links.get_mut(&peer).unwrap().reachable = false;
-            }
-        }
+        set_group_reachability(&mut session, false);
         for _ in 0..3 {
             session.run_planner();
             assert_eq!(list_shed_entries(&session), [], "seed={seed}");
