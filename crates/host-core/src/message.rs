@@ -17,6 +17,7 @@ use trackmesh_protocol::proxy::Envelope;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 use trackmesh_transport::MAX_MEDIA_MESSAGE_BYTES;
 
+use crate::edit_log::ChangeCodec;
 pub use crate::edit_log::{EditChange, EditPage, LogDigest, LogHead};
 pub use crate::encryption::{
     FrameDecryptor, FrameEncryptor, Keyring, SignedContent, StreamKeys, WrappedKeys,
@@ -315,8 +316,9 @@ pub fn encode_edit_pages(
     std::iter::from_fn(move || {
         changes.peek()?;
         let mut page_bytes = MAX_EDIT_PAGE_HEADER_BYTES;
-        while let Some(change) = changes.next_if(|change| {
-            page_bytes += append_postcard(Vec::new(), change).len();
+        let mut codec = ChangeCodec::default();
+        while let Some(change) = changes.next_if(|(version, change)| {
+            page_bytes += append_postcard(Vec::new(), &codec.pack_change(*version, change)).len();
             page_bytes <= MAX_MEDIA_MESSAGE_BYTES
         }) {
             page.changes.push(change);

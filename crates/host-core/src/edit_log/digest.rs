@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ring::digest::{Context, SHA256};
 
+use super::change_codec::pack_changes;
 use super::page::EditChange;
 
 const VERSIONS_PER_BLOCK: u64 = 128;
@@ -27,7 +28,7 @@ impl LogDigest {
             let first_version = block * VERSIONS_PER_BLOCK;
             let entries = changes.range(first_version..=first_version + (VERSIONS_PER_BLOCK - 1));
             let insertions =
-                Vec::from_iter(entries.filter(|(_, it)| matches!(it, EditChange::Insert(_))));
+                pack_changes(entries.filter(|(_, it)| matches!(it, EditChange::Insert(_))));
             if insertions.is_empty() {
                 self.block_hashes.remove(&block);
             } else {

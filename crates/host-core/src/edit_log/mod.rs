@@ -10,6 +10,7 @@
 //! Each page has the log's head, with a digest that the publisher has signed. No change takes effect
 //! before the copy has that digest.
 
+mod change_codec;
 mod digest;
 mod held_pictures;
 mod log;
@@ -28,6 +29,7 @@ use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::small_map::SmallMap;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp};
 
+pub(crate) use self::change_codec::ChangeCodec;
 pub use self::digest::LogDigest;
 use self::held_pictures::HeldPictureEdits;
 pub use self::page::{EditChange, EditPage, LogHead};

@@ -1,10 +1,9 @@
 //! The message that carries a part of an edit log.
 
 use serde::{Deserialize, Serialize};
-use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
+use trackmesh_protocol::edit::AppliedEdit;
 use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
 use trackmesh_protocol::keys::Signature;
-use trackmesh_protocol::layout::Region;
 use trackmesh_protocol::time::SessionTimestamp;
 
 /// The changes that a log retains from `base_version`, exclusive, to the last one listed.
@@ -15,6 +14,7 @@ pub struct EditPage {
     pub head: LogHead,
     pub base_version: u64,
     /// Each with its version, in increasing order. Never empty.
+    #[serde(with = "super::change_codec")]
     pub changes: Vec<(u64, EditChange)>,
 }
 
@@ -38,31 +38,10 @@ impl LogHead {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum EditChange {
-    Insert(#[serde(with = "CompactEdit")] AppliedEdit),
+    Insert(AppliedEdit),
     Remove(EditId),
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AppliedEdit")]
-struct CompactEdit {
-    id: EditId,
-    target_timestamp_us: SessionTimestamp,
-    #[serde(with = "CompactOperation")]
-    operation: EditOperation,
-}
-
-/// Postcard cannot decode the internally tagged form of the public API.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "EditOperation")]
-enum CompactOperation {
-    Mask(Region),
-    Crop(Region),
-    Blank,
-    Mute,
-    Gain { gain_db: f64 },
-    Clear { edit_id: EditId },
 }
 
 impl EditPage {

@@ -1,4 +1,4 @@
-//! The size and number of a segment's copies.
+//! The size and number of segments and edit pages.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -8,8 +8,11 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use trackmesh_host_core::message::*;
+use trackmesh_protocol::edit::{AppliedEdit, EditOperation};
+use trackmesh_protocol::ids::{EditId, Incarnation, TrackId};
 use trackmesh_protocol::manifest::TrackKind;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
+use trackmesh_protocol::time::SessionTimestamp;
 
 use crate::modified_relay::ModifiedRelay;
 use crate::network::Network;
@@ -122,4 +125,29 @@ fn an_altered_delta_is_refused_and_does_not_suppress_the_true_one() {
         deltas
     });
     assert!(network.get_counters(2).authentication_failures >= 3 * 64);
+}
+
+/// A new subscriber delivers no frame before it has the whole log, over what uplink is spare.
+#[test]
+fn a_series_of_similar_edits_takes_ten_bytes_for_each() {
+    const EDIT_COUNT: u64 = 2000;
+    let changes = Vec::from_iter((1..=EDIT_COUNT).map(|index| {
+        let edit = AppliedEdit {
+            id: EditId(1 << 40 | index),
+            target_timestamp_us: SessionTimestamp(1_800_000_000_000_000 + index * 20_000),
+            operation: EditOperation::Gain { gain_db: -0.1 },
+        };
+        (index, EditChange::Insert(edit))
+    }));
+    let head = LogHead { version: EDIT_COUNT, ..LogHead::default() };
+    let (track, incarnation) = (TrackId(1), Incarnation(1));
+    let page = EditPage { track, incarnation, head, base_version: 0, changes: Vec::new() };
+    let messages = Vec::from_iter(encode_edit_pages(page, changes.iter().copied()));
+    let byte_count: usize = messages.iter().map(Bytes::len).sum();
+    assert!(byte_count as u64 <= 10 * EDIT_COUNT, "byte_count={byte_count}");
+    let decoded_changes = messages.iter().flat_map(|message| match decode_message(message) {
+        Some(PeerMessage::EditPage(page)) => page.changes,
+        other => panic!("expected an edit page, got {other:?}"),
+    });
+    assert_eq!(Vec::from_iter(decoded_changes), changes);
 }
