@@ -61,8 +61,11 @@ fn encode_message(route: &Route, message: &Message) -> Vec<u8> {
             let (last, excess) = (false, index >= 128);
             let header =
                 FragmentHeader { stream, incarnation, segment, frame, index: 0, last, excess };
-            let (encryptor, _) =
-                StreamKeys::default().create_segment_key(&mut create_keyring(is_authentic), std::iter::empty(), segment);
+            let (encryptor, _) = StreamKeys::default().create_segment_key(
+                &mut create_keyring(is_authentic),
+                route.iter_subscribers(),
+                segment,
+            );
             let payload = vec![if is_authentic { 0 } else { FORGED_BYTE }; length.into()];
             let ciphertext =
                 encryptor.encrypt_payload(frame, &frame_header.encode_metadata(), &payload);
@@ -108,6 +111,12 @@ fn start_stream(network: &mut Network) -> (Arc<Route>, Vec<Message>) {
         Signal::KeyframeRequest,
         Signal::EditRequest { incarnation, base_version: 0 },
         Signal::OffloadRequest { route: route.id },
+        Signal::SegmentDelta(SegmentDelta {
+            incarnation,
+            number: 1,
+            message_bytes: 8,
+            block: vec![4, 8, 0, 0],
+        }),
     ];
     let requests = [RepairCause::Hole, RepairCause::Silence, RepairCause::Offload].map(|cause| {
         let holdings = vec![Holding::Partial(vec![1])];
@@ -130,7 +139,9 @@ fn start_stream(network: &mut Network) -> (Arc<Route>, Vec<Message>) {
         keyring.insert_joined_host(host, peer.public_key);
     }
     let segment = Segment {
-        keys: Some(StreamKeys::default().create_segment_key(&mut keyring, route.iter_subscribers(), 1).1),
+        keys: Some(
+            StreamKeys::default().create_segment_key(&mut keyring, route.iter_subscribers(), 1).1,
+        ),
         route: route.clone(),
         incarnation,
         number: 1,
