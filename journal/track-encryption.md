@@ -28,6 +28,7 @@ segment with 39 subscribers would then need a second datagram. A pad from the in
 
 Hosts that may not link now learn each other's public key, which gives no address. A renewal carries the keys of the hosts that joined during a pause.
 The price of static keys is that a stolen host key opens recorded segments.
+Since `signaling-budget.md`, the key changes only with its readers, and is wrapped for groups of them.
 
 ## Segments and edit pages
 
