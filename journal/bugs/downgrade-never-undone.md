@@ -6,8 +6,9 @@
   needed a reserve there: a publisher counted as weak if its *lower* target renditions left no room for one, but not if its source did.
 - **Fix.** The source counts like any other target. If no single upgrade fits, all downgraded subscribers of a track move in one delta. The media stage
   changes a track's streams at one frame, so the planner and the validator require only that the loads before and after that frame fit.
-  Declared renditions may have encoders that overlap until a keyframe, so they are excluded.
-- **Failed attempt.** Staging their subscribers for one retirement froze pictures for up to 1.8 s, seconds after the fault had ended.
+  Declared renditions may have encoders that overlap until a keyframe, so their subscribers are staged for one retirement.
+- **Failed attempt.** Doing that whenever no single upgrade fits froze pictures of a tight session for up to 1.8 s, seconds after the fault had ended.
+  It now needs a publisher whose copies and reserves of both renditions exceed its uplink.
 - **Cost.** A publisher that has room for its source but not for a second copy now serves the source, and repairs a child's failure in up to 750 ms.
 - **Tests:** `a_source_that_fits_returns_after_any_dip`, `nearly_every_show_that_fits_returns_to_its_targets_after_dips`,
   `only_the_renditions_of_the_stage_replace_each_other_without_an_overlap`.

@@ -2,6 +2,8 @@
 //!
 //! A single upgrade needs the old and the new rendition on one uplink. The media stage changes all
 //! streams of a track at one frame, so after a joint upgrade only the new trees must fit.
+//! Declared renditions may have encoders that overlap until a keyframe, so their subscribers are
+//! staged until the old routes have retired.
 
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,10 +62,7 @@ impl Draft<'_> {
         let mut tracks = BTreeMap::<_, (_, Vec<Switch>)>::new();
         for request in requests {
             let (to, rank) = (request.renditions.start, request.get_quality_rank());
-            // Encoders of their own overlap until a keyframe.
-            if let Some((from, _)) = self.find_request_node(&request)
-                && !self.streams[to].may_have_own_encoder()
-            {
+            if let Some((from, _)) = self.find_request_node(&request) {
                 let entry = tracks.entry(self.streams[to].id.track).or_insert((rank, Vec::new()));
                 entry.0 = rank.max(entry.0);
                 entry.1.push(Switch { host: request.host, from, to });
@@ -79,7 +78,7 @@ impl Draft<'_> {
                 let all = Vec::from_iter(limited.filter(|it| it.to != it.from));
                 let rising = Vec::from_iter(all.iter().copied().filter(|it| it.to < it.from));
                 for switches in [all, rising] {
-                    if !upgrades.contains(&switches) && self.fits_first_copies(&switches) {
+                    if !upgrades.contains(&switches) && self.is_eligible(&switches) {
                         upgrades.push(switches);
                     }
                 }
@@ -88,21 +87,31 @@ impl Draft<'_> {
         upgrades
     }
 
-    /// Returns whether the publisher can send each of its streams once after `switches`.
-    fn fits_first_copies(&self, switches: &[Switch]) -> bool {
-        let Some(first) = switches.first() else { return false };
-        let publisher = self.streams[first.to].tree.nodes()[0].host;
-        let streams = self.streams.iter().enumerate().filter(|(stream, state)| {
-            let stays = |node: &Node| {
-                node.is_subscriber
-                    && !switches.iter().any(|it| (it.from, it.host) == (*stream, node.host))
-            };
-            state.usage.publisher == Some(publisher)
-                && (switches.iter().any(|it| it.to == *stream)
-                    || state.tree.nodes().iter().any(stays))
-        });
-        let load_bps: i64 = streams.map(|(_, state)| state.usage.copy_bps).sum();
-        load_bps <= self.network.hosts[publisher].budget_bps
+    /// Returns whether the publisher can send each of its streams once after `switches`. Those
+    /// that interrupt also require that it has no room for both renditions and their reserves.
+    fn is_eligible(&self, switches: &[Switch]) -> bool {
+        let Some(new) = switches.iter().map(|it| it.to).min().map(|it| &self.streams[it]) else {
+            return false;
+        };
+        let publisher = new.tree.nodes()[0].host;
+        let compute_load_bps = |ended: &[Switch]| -> i64 {
+            let streams = self.streams.iter().enumerate().filter(|(stream, state)| {
+                let stays = |node: &Node| {
+                    node.is_subscriber
+                        && !ended.iter().any(|it| (it.from, it.host) == (*stream, node.host))
+                };
+                state.usage.publisher == Some(publisher)
+                    && (switches.iter().any(|it| it.to == *stream)
+                        || state.tree.nodes().iter().any(stays))
+            });
+            streams.map(|(_, state)| state.usage.copy_bps).sum()
+        };
+        let needs_reserve = new.usage.handovers.is_none() && new.count_subscriptions() > 1;
+        let reserve_bps = new.usage.copy_bps + self.streams[switches[0].from].usage.copy_bps;
+        let overlap_bps = || compute_load_bps(&[]) + i64::from(needs_reserve) * reserve_bps;
+        let budget_bps = self.network.hosts[publisher].budget_bps;
+        compute_load_bps(switches) <= budget_bps
+            && (!new.may_have_own_encoder() || !self.is_overloaded && overlap_bps() > budget_bps)
     }
 
     fn can_switch_subscribers(&mut self, switches: &[Switch]) -> bool {
@@ -119,11 +128,13 @@ impl Draft<'_> {
         let insert =
             |draft: &mut Self, stream, node| draft.insert_leaf(stream, node, Guarantee::Protected);
         // The publisher's streams share its reserve only if their first children differ.
-        let mut first_children = std::iter::once(None).chain((0..MAX_FIRST_CHILD_COUNT).map(Some));
+        let first_children = std::iter::once(None).chain((0..MAX_FIRST_CHILD_COUNT).map(Some));
+        let may_rebuild = !self.streams[switches[0].to].may_have_own_encoder();
         self.ignores_transitions = true;
-        let is_switched = first_children.any(|first_child| {
-            self.run_transaction(|draft| draft.apply_switches(switches, first_child, insert))
-        });
+        let is_switched =
+            first_children.filter(|it| it.is_none() || may_rebuild).any(|first_child| {
+                self.run_transaction(|draft| draft.apply_switches(switches, first_child, insert))
+            });
         self.ignores_transitions = false;
         is_switched
     }
@@ -204,6 +215,7 @@ impl Draft<'_> {
             insertions.push((stream, entering));
         }
         insertions.into_iter().all(|(stream, mut hosts)| {
+            let is_staged = self.streams[stream].may_have_own_encoder();
             // A host with headroom can become the parent of the next one.
             hosts.sort_by_key(|host| Reverse(self.get_headroom_bps(*host)));
             if let Some(index) = first_child.filter(|index| *index < hosts.len()) {
@@ -211,7 +223,7 @@ impl Draft<'_> {
             }
             hosts
                 .into_iter()
-                .all(|host| insert(self, stream, Node::new_detached(host, true, false)))
+                .all(|host| insert(self, stream, Node::new_detached(host, true, is_staged)))
         })
     }
 }

@@ -293,7 +293,8 @@ fn shedding_is_spread_evenly_over_publishers() {
     );
 }
 
-/// Asserts that the subscribers of a source of 6 Mbps return to it after a dip, uninterrupted.
+/// Asserts that the subscribers of a source of 6 Mbps return to it after a dip. Only a declared
+/// rendition for which the uplink has no room beside the source may end before the source starts.
 fn assert_source_returns(uplink_bps: u64, rendition_bps: Option<u64>) {
     for (performer_count, dip_bps) in [(2, 3_700_000), (4, 3_700_000), (9, 1_000_000)] {
         let parameters =
@@ -307,7 +308,10 @@ fn assert_source_returns(uplink_bps: u64, rendition_bps: Option<u64>) {
             session.get_measurement_mut(HostId(0)).uplink_estimate_bps = estimate_bps;
             while session.run_planner().is_some() {
                 let served_count = collect_renditions(&session).len() as u32;
-                assert!(estimate_bps == dip_bps || served_count == performer_count - 1);
+                let may_interrupt = rendition_bps.is_some() && uplink_bps < 18_000_000;
+                assert!(
+                    estimate_bps == dip_bps || may_interrupt || served_count == performer_count - 1
+                );
                 session.adopt_routes();
             }
             let degradations = &session.plan.degradations;
@@ -321,11 +325,7 @@ fn assert_source_returns(uplink_bps: u64, rendition_bps: Option<u64>) {
 
 #[test]
 fn a_source_that_fits_returns_after_any_dip() {
-    (7_300_000..20_000_000).step_by(600_000).for_each(|it| assert_source_returns(it, None));
-}
-
-#[test]
-#[should_panic(expected = "wrong degradations")]
-fn known_issue_a_declared_rendition_is_left_only_if_both_renditions_fit() {
-    assert_source_returns(7_900_000, Some(2_000_000));
+    for uplink_bps in (7_300_000..20_000_000).step_by(300_000) {
+        [None, Some(2_000_000)].into_iter().for_each(|it| assert_source_returns(uplink_bps, it));
+    }
 }
