@@ -45,7 +45,9 @@ impl PublishedTrack {
             self.postpone_switches(now);
         }
         self.review_switches(now);
-        let allows_switch = boundary.is_some() && stage_error.is_none() && !frame.is_held;
+        let is_late = self.streams[input].stage.predict_late_picture(now, frame.captured_at);
+        let is_withheld = frame.is_held || is_late && stage_error.is_none();
+        let allows_switch = boundary.is_some() && stage_error.is_none() && !is_withheld;
         let keyframe_indexes =
             if allows_switch && input == 0 { self.schedule_switches(sequence) } else { Vec::new() };
         let is_requested = (allows_switch || is_idr)
@@ -70,8 +72,7 @@ impl PublishedTrack {
                 Content::Format
             } else if is_own && is_unedited {
                 Content::Source
-            } else if !has_readers || frame.is_held || boundary.is_none() && stream.queue.is_empty()
-            {
+            } else if !has_readers || is_withheld || boundary.is_none() && stream.queue.is_empty() {
                 Content::Lost
             } else if let (Some(job), None) = (&mut job, &stage_error) {
                 job.outputs.push(self.plan_output(

@@ -11,6 +11,10 @@ use super::backoff::Restriction;
 pub const MAX_STAGE_JOBS: usize = 512;
 /// Further behind than this, the stage only decodes, because its pictures would be too late.
 const MAX_ENCODING_BACKLOG: Duration = Duration::from_millis(200);
+/// An older picture would miss its deadline on the way, and those that refer to it would be useless.
+const MAX_PICTURE_AGE: Duration = Duration::from_millis(300);
+/// Between the typical times to decode a picture and to encode it.
+const EXPECTED_JOB_TIME: Duration = Duration::from_millis(12);
 /// A job that has no result after this long counts as lost.
 const JOB_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time from a start that failed to the next one.
@@ -40,6 +44,7 @@ struct PendingJob {
     timestamp: SessionTimestamp,
     is_idr: bool,
     is_recovery_point: bool,
+    /// Later by each stall of the host since then.
     submitted_at: MonotonicTime,
     /// The longest time between two results since `submitted_at`.
     longest_wait: Duration,
@@ -81,6 +86,12 @@ pub(super) struct StageSession {
     started_at: Option<MonotonicTime>,
     overloaded_since: Option<MonotonicTime>,
     last_result_at: Option<MonotonicTime>,
+    /// The time of the latest frame or result.
+    last_event_at: Option<MonotonicTime>,
+    /// The timestamp of the latest frame, and its distance from the previous one.
+    last_frame: Option<(SessionTimestamp, Duration)>,
+    /// When a frame last came soon after its capture.
+    timely_frame_at: Option<MonotonicTime>,
     /// Whether the current overload has shown a lack of CPU time.
     lacks_cpu_time: bool,
     withdrawal: Restriction,
@@ -109,6 +120,9 @@ impl StageSession {
         is_idr: bool,
     ) -> bool {
         self.jobs.retain(|job| now - job.submitted_at < JOB_TIMEOUT);
+        self.exclude_host_stall(now);
+        let interval_us = self.last_frame.map_or(0, |(last, _)| last.0.abs_diff(timestamp.0));
+        self.last_frame = Some((timestamp, Duration::from_micros(interval_us)));
         self.review_load(now);
         let may_restart = self.persistent_failure.is_none()
             || self.started_at.is_none_or(|started_at| now - started_at >= RESTART_INTERVAL);
@@ -152,6 +166,25 @@ impl StageSession {
     /// older picture, which an edit may hide.
     pub fn invalidate_references(&mut self) {
         self.is_decoding = false;
+    }
+
+    /// Returns whether the stage should only decode the frame of the latest `admit_job`, because it
+    /// is in the backlog of a stall. An encoder whose frames are always late gets its pictures.
+    pub fn predict_late_picture(&mut self, now: MonotonicTime, captured_at: MonotonicTime) -> bool {
+        let age = now - captured_at;
+        if age < MAX_PICTURE_AGE / 2 {
+            self.timely_frame_at = Some(now);
+        }
+        self.timely_frame_at.is_some_and(|time| now - time < MAX_OVERLOAD_TIME)
+            && age + EXPECTED_JOB_TIME * self.jobs.len() as u32 > MAX_PICTURE_AGE
+    }
+
+    /// While the host gets neither a frame that is due nor a result, the stage's backlog does not grow.
+    fn exclude_host_stall(&mut self, now: MonotonicTime) {
+        let silence = self.last_event_at.replace(now).map_or(Duration::ZERO, |time| now - time);
+        let stall = silence.saturating_sub(self.last_frame.map_or(silence, |it| it.1 * 3 / 2));
+        let submission_times = self.jobs.iter_mut().map(|job| &mut job.submitted_at);
+        submission_times.chain(&mut self.last_result_at).for_each(|time| *time = *time + stall);
     }
 
     fn review_load(&mut self, now: MonotonicTime) {
@@ -227,6 +260,7 @@ impl StageSession {
         };
         let PendingJob { is_idr, is_recovery_point, .. } = self.jobs[index];
         self.jobs.drain(..=index);
+        self.exclude_host_stall(now);
         let last_result_at = self.last_result_at.replace(now);
         for job in &mut self.jobs {
             job.longest_wait = job.compute_longest_wait(now, last_result_at);

@@ -147,35 +147,39 @@ impl Show {
 
     pub fn publish_until(&mut self, frame_count: u64) {
         while self.frame_count < frame_count {
-            let position = self.frame_count % GROUP_LENGTH;
-            let offset =
-                if self.has_b_frames { B_FRAME_ORDER[position as usize] } else { position };
-            let timestamp_us = Some(self.get_timestamp(self.frame_count - position + offset));
-            let metadata = PublishMetadata { keyframe: position == 0, timestamp_us };
-            let mut payload = vec![0, 0, 1, if position == 0 { 0x65 } else { 0x41 }];
-            payload.resize(payload.len() + self.source_padding_bytes + 1, b's');
-            let stale_reference_age = (self.ambiguous_index == Some(self.frame_count))
-                .then_some(Duration::from_millis(INTERVAL_MS));
-            let annotations = FrameAnnotations { stale_reference_age, ..Default::default() };
-            for input in self.inputs.clone() {
-                let (now, core) = (self.network.now, &mut self.network.hosts[0].core);
-                match core.publish_annotated_frame(
-                    now,
-                    "camera",
-                    input,
-                    metadata,
-                    &payload,
-                    &annotations,
-                ) {
-                    Ok(receipt) => self.last_warning = receipt.warning,
-                    Err(error) => self.errors.push(error),
-                }
-                self.network.advance_time(5);
-                self.run_stages();
-            }
+            self.publish_inputs(5);
             self.network.advance_time(INTERVAL_MS - 5 * self.inputs.len() as u64);
-            self.frame_count += 1;
         }
+    }
+
+    /// Publishes the next picture of each encoder, and runs the stages `delay_ms` after each.
+    fn publish_inputs(&mut self, delay_ms: u64) {
+        let position = self.frame_count % GROUP_LENGTH;
+        let offset = if self.has_b_frames { B_FRAME_ORDER[position as usize] } else { position };
+        let timestamp_us = Some(self.get_timestamp(self.frame_count - position + offset));
+        let metadata = PublishMetadata { keyframe: position == 0, timestamp_us };
+        let mut payload = vec![0, 0, 1, if position == 0 { 0x65 } else { 0x41 }];
+        payload.resize(payload.len() + self.source_padding_bytes + 1, b's');
+        let stale_reference_age = (self.ambiguous_index == Some(self.frame_count))
+            .then_some(Duration::from_millis(INTERVAL_MS));
+        let annotations = FrameAnnotations { stale_reference_age, ..Default::default() };
+        for input in self.inputs.clone() {
+            let (now, core) = (self.network.now, &mut self.network.hosts[0].core);
+            match core.publish_annotated_frame(
+                now,
+                "camera",
+                input,
+                metadata,
+                &payload,
+                &annotations,
+            ) {
+                Ok(receipt) => self.last_warning = receipt.warning,
+                Err(error) => self.errors.push(error),
+            }
+            self.network.advance_time(delay_ms);
+            self.run_stages();
+        }
+        self.frame_count += 1;
     }
 
     fn run_stages(&mut self) {
@@ -373,6 +377,32 @@ fn stalls_of_the_stage_do_not_reduce_the_size() {
         show.publish_until(show.frame_count + 5);
         assert_eq!(show.get_size_divisor(), 1);
     }
+}
+
+#[test]
+fn after_a_stall_of_the_machine_the_stage_encodes_the_pictures_that_can_be_on_time() {
+    for (stalled_count, expected) in [(6, "eeeeeeeeeeeeeee"), (11, "......Eeeeeeeee")] {
+        let mut show = Show::start(false);
+        show.publish_until(14);
+        show.is_stage_hung = true;
+        show.publish_until(15);
+        show.network.advance_time(stalled_count * INTERVAL_MS - INTERVAL_MS);
+        while show.frame_count < 15 + stalled_count {
+            show.publish_inputs(0);
+        }
+        show.is_stage_hung = false;
+        show.network.advance_time(INTERVAL_MS);
+        show.publish_until(35);
+        assert_eq!(&show.describe_pictures(2, 29)[14..], expected);
+    }
+}
+
+#[test]
+fn the_stage_encodes_for_an_encoder_whose_frames_are_always_late() {
+    let mut show = Show::start(false);
+    show.network.advance_time(310);
+    show.publish_until(25);
+    assert_eq!(show.describe_pictures(2, 20).to_lowercase(), "e".repeat(20));
 }
 
 #[test]
