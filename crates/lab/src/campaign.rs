@@ -1,6 +1,8 @@
 //! Runs seeded random fault schedules on small simulated sessions. See `docs/guarantees.md`.
 
 mod coverage;
+#[cfg(test)]
+mod recovery;
 mod schedule;
 
 use std::collections::{BTreeMap, BTreeSet};

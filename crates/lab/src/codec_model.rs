@@ -38,6 +38,8 @@ const RECOVERY_SECONDS: f64 = 0.5;
 /// The stage of one encoder's stream.
 #[derive(Default)]
 pub struct CodecModel {
+    /// Multiplies the time of each job, if the machine lacks CPU time.
+    pub slowdown: Option<f64>,
     /// The latest input, unless the decoder needs an IDR picture.
     decoded: Option<SyntheticPicture>,
     /// By rendition.
@@ -58,6 +60,8 @@ impl CodecModel {
     /// decodes one job while it encodes the previous one. `now_us` is on any monotonic clock.
     pub fn process_job(&mut self, now_us: i64, job: &StageJob) -> (StageResult, i64) {
         let (result, decoding_time, encoding_time) = self.transcode_picture(job);
+        let [decoding_time, encoding_time] = [decoding_time, encoding_time]
+            .map(|time| self.slowdown.map_or(time, |factor| time.mul_f64(factor)));
         let decoded_us = self.decoder_idle_at_us.map_or(now_us, |it| now_us.max(it))
             + to_microseconds(decoding_time);
         let finished_us = self.encoders_idle_at_us.map_or(decoded_us, |it| decoded_us.max(it))

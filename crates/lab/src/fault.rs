@@ -47,8 +47,20 @@ pub enum FaultKind {
     #[display("process_stalls={_0}")]
     ProcessStalls(f64),
     /// `ProcessStalls` and `UplinkStalls` at the same times, as when a hypervisor stops a machine.
+    /// In the simulator, its media stages stop too.
     #[display("machine_stalls={_0}")]
     MachineStalls(f64),
+    /// The host's media stages stop.
+    StagePause,
+    /// Each job of the host's media stages takes this many times as long.
+    #[display("stage_slowdown={_0}")]
+    StageSlowdown(f64),
+    /// The host's forwarding thread measures this much more of its time as busy, but keeps up.
+    #[display("busy_share={_0}")]
+    BusyShare(f64),
+    /// The machine's interface counts other traffic at this rate, which stays in the LAN.
+    #[display("lan_traffic_bps={}", _0.0)]
+    LanTraffic(Bitrate),
 
     // `crate::network::Uplink` implements this group.
     /// Datagrams between the victim and the peer, or all hosts, are dropped in both directions.

@@ -116,7 +116,7 @@ fn draw_restore_clock_step(seed: u64, restore: &Value) -> Option<Value> {
 }
 
 /// Formats each key, and each element of a list, on one line.
-fn format_table(table: &Value) -> String {
+pub(super) fn format_table(table: &Value) -> String {
     let mut text = String::new();
     for (key, value) in toml::Table::try_from(table).expect("the table contains no null value") {
         let value = match value {

@@ -17,7 +17,14 @@ pub(super) fn validate_workload(workload: &Workload) -> anyhow::Result<()> {
     for timed_action in &workload.timeline {
         let description = match &timed_action.action {
             Action::StartFault(Fault { kind, victim, .. }) => match (kind, victim) {
-                (FaultKind::ReplaceProcess, _) => format!("kind={kind}"),
+                (
+                    FaultKind::ReplaceProcess
+                    | FaultKind::StagePause
+                    | FaultKind::StageSlowdown(_)
+                    | FaultKind::BusyShare(_)
+                    | FaultKind::LanTraffic(_),
+                    _,
+                ) => format!("kind={kind}"),
                 (
                     FaultKind::DirectorRestore | FaultKind::DirectorDiskRollback,
                     Victim::AllReplicas,

@@ -409,6 +409,8 @@ fn build_schedule(
     validate_share("size_variation", variation)?;
     let ratio = if is_video { settings.keyframe_ratio.unwrap_or(8.0) } else { 1.0 };
     validate_range("keyframe_ratio", ratio, 1.0..=1000.0)?;
+    let output_ratio = settings.output_ratio.unwrap_or(1.0);
+    validate_range("output_ratio", output_ratio, 0.01..=100.0)?;
     let interval = settings.keyframe_interval.unwrap_or(from_millis(2000));
     let interval_us = convert_duration("keyframe_interval", interval)?;
     for frame in &settings.trace {
@@ -417,7 +419,7 @@ fn build_schedule(
 
     let (sizes, period) = if settings.trace.is_empty() {
         let period = (interval_us as f64 * frames_per_second / 1e6).round().max(1.0);
-        let mean_bytes = bitrate_bps as f64 / 8.0 / frames_per_second;
+        let mean_bytes = output_ratio * bitrate_bps as f64 / 8.0 / frames_per_second;
         let delta_bytes = mean_bytes * period / (period - 1.0 + ratio);
         let keyframe_bytes = delta_bytes * ratio;
         ensure!(

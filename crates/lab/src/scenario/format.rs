@@ -143,6 +143,8 @@ pub struct TrackSettings {
     #[serde(deserialize_with = "deserialize_keyword")]
     pub kind: Option<TrackKind>,
     pub bitrate: Option<Bitrate>,
+    /// What the encoder sends, as a multiple of the declared `bitrate`.
+    pub output_ratio: Option<f64>,
     pub frames_per_second: Option<f64>,
     pub keyframe_interval: Option<HumanDuration>,
     pub keyframe_ratio: Option<f64>,

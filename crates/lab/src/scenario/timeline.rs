@@ -343,7 +343,14 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
     let kind = fault.kind;
     match kind {
         FaultKind::UplinkFactor(factor) => validate_range("uplink_factor", factor, 0.001..=1000.0)?,
-        FaultKind::Loss(share) | FaultKind::Duplication(share) | FaultKind::Reordering(share) => {
+        FaultKind::StageSlowdown(factor) => validate_range("stage_slowdown", factor, 1.0..=1000.0)?,
+        FaultKind::LanTraffic(rate) => {
+            convert_bitrate("lan_traffic", rate)?;
+        }
+        FaultKind::Loss(share)
+        | FaultKind::Duplication(share)
+        | FaultKind::Reordering(share)
+        | FaultKind::BusyShare(share) => {
             validate_share("share", share).with_context(|| kind.to_string())?;
         }
         FaultKind::ProcessStalls(share)

@@ -84,15 +84,16 @@ impl Simulation<'_> {
     }
 
     pub(super) fn apply_stall(&mut self, index: u32, phase: Phase) -> Result<()> {
-        let FaultTarget::Host { host, .. } = self.machine_faults[&index].target else {
+        let fault = &self.machine_faults[&index];
+        let FaultTarget::Host { host, .. } = fault.target else {
             unreachable!("only a host stalls");
         };
-        match phase {
-            Phase::Start => {
-                self.hosts[host as usize].start_fault(&mut self.world, FaultKind::Pause)
-            }
-            Phase::End => self.hosts[host as usize].end_fault(&mut self.world, FaultKind::Pause),
-        }
+        let stage =
+            matches!(fault.kind, FaultKind::MachineStalls(_)).then_some(FaultKind::StagePause);
+        stage.into_iter().chain([FaultKind::Pause]).try_for_each(|kind| match phase {
+            Phase::Start => self.hosts[host as usize].start_fault(&mut self.world, kind),
+            Phase::End => self.hosts[host as usize].end_fault(&mut self.world, kind),
+        })
     }
 
     /// Starts another process of the host of `old_machine`, on a new machine.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use rand::RngExt;
@@ -13,6 +14,7 @@ use trackmesh_host_core::{
 use trackmesh_protocol::control::{InstanceId, Rejection};
 use trackmesh_protocol::frame::PublishMetadata;
 use trackmesh_protocol::keys::PrivateKey;
+use trackmesh_protocol::route::compute_transfer_bytes;
 use trackmesh_protocol::time::{MonotonicTime, SessionTimestamp, to_microseconds};
 
 use super::SAMPLE_INTERVAL_US;
@@ -23,7 +25,7 @@ use super::world::{Input, MachineIndex, World, compute_timer_delay_us};
 use crate::fault::FaultKind;
 use crate::network::{Downlink, NetworkConfig, Uplink};
 use crate::random::{Random, derive_random};
-use crate::workload::{Broadcast, CapturedFrame};
+use crate::workload::{Broadcast, CapturedFrame, Track};
 
 /// Host 0's address. No real socket ever uses these addresses.
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);
@@ -67,8 +69,16 @@ pub(super) struct SimulatedHost {
     random: Random,
     clock_offset_us: i64,
     timer_us: i64,
+    /// The active faults of this machine.
+    faults: Vec<FaultKind>,
+    /// The total of `FaultKind::LanTraffic`.
+    lan_bytes: u64,
     pause_count: u32,
     backlog: Vec<HostInput>,
+    /// The latest capture at which the host knew the session time.
+    last_capture: Option<(i64, SessionTimestamp)>,
+    /// Like real encoders' frames, pictures wait while the host verifies its clock after a pause.
+    waiting_frames: VecDeque<(CapturedFrame, SessionTimestamp)>,
     reader_stall_count: u32,
     unread_frames: VecDeque<DeliveredFrame>,
     cursor: ReaderCursor,
@@ -92,8 +102,12 @@ impl SimulatedHost {
             random: derive_random(world.workload.seed, "host process", machine),
             clock_offset_us: 0,
             timer_us: i64::MIN,
+            faults: Vec::new(),
+            lan_bytes: 0,
             pause_count: 0,
             backlog: Vec::new(),
+            last_capture: None,
+            waiting_frames: VecDeque::new(),
             reader_stall_count: 0,
             unread_frames: VecDeque::new(),
             cursor: ReaderCursor::default(),
@@ -134,6 +148,8 @@ impl SimulatedHost {
         self.core = Some(Box::new(HostCore::new(config, self.read_clock(world))));
         self.stages.end_stages();
         self.backlog.clear();
+        self.last_capture = None;
+        self.waiting_frames.clear();
         self.unread_frames.clear();
         self.cursor = ReaderCursor::default();
         self.director.start_connecting(world);
@@ -155,6 +171,13 @@ impl SimulatedHost {
 
     pub fn publish_frame(&mut self, world: &mut World, frame: CapturedFrame) -> Result<()> {
         let timestamp = self.get_session_timestamp(world);
+        self.last_capture = timestamp.map(|it| (world.now_us, it)).or(self.last_capture);
+        let has_pictures = world.workload.tracks[frame.track as usize].has_pictures;
+        let timestamp = timestamp.or_else(|| {
+            let (time_us, last) =
+                self.last_capture.filter(|_| has_pictures && self.core.is_some())?;
+            Some(SessionTimestamp(last.0 + (world.now_us - time_us) as u64))
+        });
         self.record_event(world, frame.to_event(timestamp));
         timestamp.map_or(Ok(()), |timestamp| {
             self.handle_input(world, HostInput::Frame(frame, timestamp))
@@ -190,6 +213,11 @@ impl SimulatedHost {
                     self.pass_to_process(world, HostInput::Link(input))?;
                 }
             }
+            HostInput::StageResult(job)
+                if self.stages.compute_remaining_us(world.now_us, &job) > 0 =>
+            {
+                self.schedule_stage_result(world, job)
+            }
             HostInput::Timer if world.now_us != self.timer_us => {}
             _ => self.pass_to_process(world, input)?,
         }
@@ -222,20 +250,15 @@ impl SimulatedHost {
                 core.handle_stage_result(now, job.input, job.timestamp, job.result)
             }
             HostInput::Frame(frame, timestamp) => {
-                let track = &world.workload.tracks[frame.track as usize];
-                let metadata =
-                    PublishMetadata { keyframe: frame.keyframe, timestamp_us: Some(timestamp) };
-                let annotations =
-                    FrameAnnotations { is_opaque: !track.has_pictures, ..Default::default() };
-                for (rendition, payload) in frame.encode_payloads(track) {
-                    _ = core.publish_annotated_frame(
-                        now,
-                        &track.local_name,
-                        rendition,
-                        metadata,
-                        &payload,
-                        &annotations,
-                    );
+                let is_verified = core.get_session_timestamp(now).is_some();
+                let tracks = &world.workload.tracks;
+                if !is_verified && tracks[frame.track as usize].has_pictures {
+                    return self.waiting_frames.push_back((frame, timestamp));
+                }
+                let waiting_count = if is_verified { self.waiting_frames.len() } else { 0 };
+                let waiting = self.waiting_frames.drain(..waiting_count);
+                for (frame, timestamp) in waiting.chain([(frame, timestamp)]) {
+                    publish_encodings(core, now, &tracks[frame.track as usize], frame, timestamp);
                 }
             }
             _ => {}
@@ -306,9 +329,8 @@ impl SimulatedHost {
             | HostEvent::EarlyFrame { .. }
             | HostEvent::StillPicture { .. } => {}
             HostEvent::StageJob { input, job } => {
-                let (job, time_us) = self.stages.submit_job(world.now_us, input, &job);
-                let result = HostInput::StageResult(Box::new(job));
-                world.schedule_at(time_us, Input::Host(self.machine, result));
+                let job = self.stages.submit_job(world.now_us, input, &job);
+                self.schedule_stage_result(world, Box::new(job));
             }
             HostEvent::ManifestApplied(manifest) => {
                 self.record_event(
@@ -352,6 +374,11 @@ impl SimulatedHost {
         Ok(())
     }
 
+    fn schedule_stage_result(&self, world: &mut World, job: Box<FinishedJob>) {
+        let delay_us = self.stages.compute_remaining_us(world.now_us, &job);
+        world.schedule_after(delay_us, Input::Host(self.machine, HostInput::StageResult(job)));
+    }
+
     fn read_frames(&mut self, world: &mut World) {
         let now = self.read_clock(world);
         while let Some(frame) = self.unread_frames.pop_front_if(|_| self.reader_stall_count == 0) {
@@ -380,6 +407,8 @@ impl SimulatedHost {
 
     pub fn start_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
         let now = self.read_clock(world);
+        self.faults.push(kind);
+        self.stages.apply_faults(world.now_us, &self.faults);
         match kind {
             FaultKind::Crash => self.exit_process(world),
             FaultKind::Hang => self.core = None,
@@ -397,6 +426,10 @@ impl SimulatedHost {
     }
 
     pub fn end_fault(&mut self, world: &mut World, kind: FaultKind) -> Result<()> {
+        if let Some(index) = self.faults.iter().position(|other| *other == kind) {
+            self.faults.swap_remove(index);
+        }
+        self.stages.apply_faults(world.now_us, &self.faults);
         match kind {
             FaultKind::Crash | FaultKind::Hang | FaultKind::Leave if !self.is_superseded => {
                 self.start_process(world)
@@ -431,8 +464,20 @@ impl SimulatedHost {
         world.recording.records.extend(self.uplink.take_broadcast_records(world.now_us));
         let total_bytes = self.uplink.counters().sent_ip_bytes;
         let now = self.read_clock(world);
+        let (interval, mut busy_share) = (Duration::from_micros(SAMPLE_INTERVAL_US as u64), 0.0);
+        for kind in &self.faults {
+            match kind {
+                FaultKind::BusyShare(share) => busy_share += share,
+                FaultKind::LanTraffic(rate) => {
+                    self.lan_bytes += compute_transfer_bytes(rate.0, interval) as u64
+                }
+                _ => {}
+            }
+        }
         if let Some(core) = self.core.as_mut().filter(|_| self.pause_count == 0) {
-            core.record_machine_bytes(now, total_bytes + self.uplink.count_broadcast_bytes());
+            let other_bytes = self.uplink.count_broadcast_bytes() + self.lan_bytes;
+            core.record_machine_bytes(now, total_bytes + other_bytes);
+            core.record_busy_time(interval.mul_f64(f64::min(busy_share, 1.0)));
         }
         let ip_bytes = total_bytes - self.sent_byte_samples[RECENT_SAMPLE_COUNT - 1]
             + std::mem::take(&mut self.director.unrecorded_ip_bytes);
@@ -446,5 +491,20 @@ impl SimulatedHost {
 
     pub fn count_recent_bytes(&self) -> u64 {
         self.uplink.counters().sent_ip_bytes - self.sent_byte_samples[0]
+    }
+}
+
+fn publish_encodings(
+    core: &mut HostCore,
+    now: MonotonicTime,
+    track: &Track,
+    frame: CapturedFrame,
+    timestamp: SessionTimestamp,
+) {
+    let metadata = PublishMetadata { keyframe: frame.keyframe, timestamp_us: Some(timestamp) };
+    let annotations = FrameAnnotations { is_opaque: !track.has_pictures, ..Default::default() };
+    for (rendition, payload) in frame.encode_payloads(track) {
+        let name = &track.local_name;
+        _ = core.publish_annotated_frame(now, name, rendition, metadata, &payload, &annotations);
     }
 }
