@@ -184,7 +184,7 @@ impl StageSession {
         let silence = self.last_event_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         let stall = silence.saturating_sub(self.last_frame.map_or(silence, |it| it.1 * 3 / 2));
         let submission_times = self.jobs.iter_mut().map(|job| &mut job.submitted_at);
-        submission_times.chain(&mut self.last_result_at).for_each(|time| *time = *time + stall);
+        submission_times.chain(&mut self.last_result_at).for_each(|time| *time += stall);
     }
 
     fn review_load(&mut self, now: MonotonicTime) {
