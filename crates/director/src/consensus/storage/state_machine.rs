@@ -37,6 +37,25 @@ const MAX_PREPARED_COMMANDS: usize = 256;
 
 type PreparedCommand<S> = (<S as ReplicatedState>::Command, EncodedCommand);
 
+/// The result of applying a command to a copy of a state.
+struct CommandResult<S: ReplicatedState> {
+    state: S,
+    response: S::Response,
+    updates: Vec<S::Update>,
+    duration: Duration,
+}
+
+impl<S: ReplicatedState> CommandResult<S> {
+    fn compute(mut state: S, command: S::Command) -> Self {
+        let started_at = Instant::now();
+        let (response, updates) = state.apply_command(command);
+        Self { state, response, updates, duration: started_at.elapsed() }
+    }
+}
+
+/// The last applied log ID at the trial of a command, that command, and its result.
+type Trial<S> = (Option<LogId>, EncodedCommand, CommandResult<S>);
+
 #[derive(Clone, Default)]
 struct AppliedState<S> {
     meta: SnapshotMeta,
@@ -57,6 +76,8 @@ pub(crate) struct StateMachine<S: ReplicatedState> {
     applied: Arc<RwLock<AppliedState<S>>>,
     updates: broadcast::Sender<Applied<S::Update>>,
     prepared_commands: Arc<Mutex<VecDeque<PreparedCommand<S>>>>,
+    /// Spares the next entry a second application, if no other entry has preceded it.
+    latest_trial: Arc<Mutex<Option<Trial<S>>>>,
     snapshot_store: Arc<SnapshotStore>,
     snapshot_times: Arc<Mutex<SnapshotTimes>>,
     /// Set when an entry for which `ReplicatedState::is_outdated` holds is applied.
@@ -81,6 +102,7 @@ impl<S: ReplicatedState> StateMachine<S> {
             updates: broadcast::Sender::new(UPDATE_FEED_CAPACITY),
             has_outdated_entry: Arc::default(),
             prepared_commands: Arc::default(),
+            latest_trial: Arc::default(),
             snapshot_store: Arc::new(snapshot_store),
             snapshot_times: Arc::default(),
             executor,
@@ -138,7 +160,8 @@ impl<S: ReplicatedState> StateMachine<S> {
     /// holds every update of the state that a reader sees. The entry is applied to a copy, because
     /// readers would otherwise wait for one entry at each read.
     pub fn apply_entry(&self, entry: Entry) -> io::Result<Bytes> {
-        let started_at = Instant::now();
+        let (started_at, mut trial_time) = (Instant::now(), Duration::ZERO);
+        let trial = self.latest_trial.lock().take();
         let current = self.applied.upgradable_read();
         let mut applied = current.clone();
         let (mut encoded_response, mut updates) = (Bytes::new(), Vec::new());
@@ -149,11 +172,18 @@ impl<S: ReplicatedState> StateMachine<S> {
                     StoredMembership::new(Some(entry.log_id), membership);
             }
             EntryPayload::Normal(command) => {
+                let trial = trial.filter(|(log_id, tried, _)| {
+                    *log_id == applied.meta.last_log_id && tried.0 == command.0
+                });
                 let command = self.decode_command(&command)?;
                 self.has_outdated_entry.fetch_or(S::is_outdated(&command), Ordering::Relaxed);
-                let response;
-                (response, updates) = applied.state.apply_command(command);
-                encoded_response = encode_stored(&response).into();
+                trial_time = trial.as_ref().map_or(Duration::ZERO, |(.., it)| it.duration);
+                let result = match trial {
+                    Some((.., result)) => result,
+                    None => CommandResult::compute(applied.state, command),
+                };
+                (applied.state, updates) = (result.state, result.updates);
+                encoded_response = encode_stored(&result.response).into();
             }
         }
         applied.meta.last_log_id = Some(entry.log_id);
@@ -164,7 +194,7 @@ impl<S: ReplicatedState> StateMachine<S> {
         }
         // In this order, the previous state is freed outside the lock.
         drop((current, applied));
-        self.snapshot_times.lock().replay_time += started_at.elapsed();
+        self.snapshot_times.lock().replay_time += started_at.elapsed() + trial_time;
         Ok(encoded_response)
     }
 
@@ -172,12 +202,13 @@ impl<S: ReplicatedState> StateMachine<S> {
     /// Keeps the decoded command for [`Self::apply_entry`], whose one thread limits the rate of a surge.
     pub async fn prepare_command(&self, command: EncodedCommand) -> io::Result<()> {
         let is_large = command.is_large();
-        let mut state = self.read_state(S::clone);
+        let ((log_id, state), latest_trial) = (self.clone_state(), self.latest_trial.clone());
         let check_command = move || {
             let decoded: S::Command = decode(&command.0)?;
             if !S::affects_clones(&decoded) {
-                catch_panic(|| drop(state.apply_command(decoded.clone())))
+                let result = catch_panic(|| CommandResult::compute(state, decoded.clone()))
                     .map_err(|error| anyhow!("the {command} would stop the replicas: {error}"))?;
+                let _earlier_trial = latest_trial.lock().replace((log_id, command.clone(), result));
             }
             Ok((decoded, command))
         };

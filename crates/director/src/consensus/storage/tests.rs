@@ -1,4 +1,5 @@
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures_util::TryStreamExt;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt, RaftStateMachine};
@@ -273,5 +274,45 @@ fn a_command_that_would_panic_is_refused_and_no_trial_changes_the_state() {
         assert_eq!(error.to_string(), expected);
         machine.prepare_command(EncodedCommand::new(&4_u64)).await.unwrap();
         assert_eq!(machine.read_state(|sum| sum.0), 0);
+    });
+}
+
+#[test]
+fn the_result_of_a_trial_is_used_only_for_the_same_command_and_state() {
+    static APPLICATION_COUNT: AtomicUsize = AtomicUsize::new(0);
+    #[derive(Clone, Default, serde::Serialize, serde::Deserialize)]
+    struct Digits(u64);
+    impl crate::consensus::ReplicatedState for Digits {
+        type Command = u64;
+        type Response = u64;
+        type Update = ();
+
+        fn apply_command(&mut self, digit: u64) -> (u64, Vec<()>) {
+            APPLICATION_COUNT.fetch_add(1, Ordering::Relaxed);
+            self.0 = self.0 * 10 + digit;
+            (self.0, Vec::new())
+        }
+    }
+    run_with_virtual_time(0, async {
+        let disk = SimulatedDisk::default().open_databases(&SharedRng::new(0));
+        let (_, machine) = disk.load_stores::<Digits>("group", ReplicaId(1)).unwrap();
+        let (mut index, mut expected) = (0, 0);
+        // The commands that are tried, those that are then committed, and the applications.
+        let cases: [(&[u64], &[u64], usize); 4] =
+            [(&[1], &[1], 1), (&[2], &[3, 2], 3), (&[4, 4], &[4, 4], 3), (&[5, 6], &[5, 6], 4)];
+        for (tried, committed, expected_count) in cases {
+            for digit in tried {
+                machine.prepare_command(EncodedCommand::new(digit)).await.unwrap();
+            }
+            for digit in committed {
+                (index, expected) = (index + 1, expected * 10 + digit);
+                let log_id = log_id::<TypeConfig>(1, ReplicaId(1), index);
+                let payload = EntryPayload::Normal(EncodedCommand::new(digit));
+                let response = machine.apply_entry(Entry { log_id, payload }).unwrap();
+                assert_eq!(response, encode_stored(&expected));
+                assert_eq!(machine.read_state(|digits| digits.0), expected);
+            }
+            assert_eq!(APPLICATION_COUNT.swap(0, Ordering::Relaxed), expected_count, "{tried:?}");
+        }
     });
 }
