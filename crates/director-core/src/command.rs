@@ -23,7 +23,7 @@ use trackmesh_protocol::validation::InvalidValue;
 use crate::state::{
     CrewToken, DirectorState, EditRecord, IncidentReport, PoolChange, SessionId, Uplink,
 };
-use crate::{CheckpointSigner, Measurements, RulesVersion};
+use crate::{CheckpointSigner, RulesVersion};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Command {
@@ -220,12 +220,10 @@ impl Action {
         Some((session.id, session.manifest.tracks[&track].publisher))
     }
 
-    /// Makes an edit's offset count from the current time on the clock of `publisher`.
-    pub fn set_publisher_clock_lead(&mut self, publisher: HostId, measurements: &Measurements) {
-        if let Self::SubmitEdit { publisher_clock_lead_us, .. } = self
-            && let Some(measurement) = measurements.get(&publisher)
-        {
-            *publisher_clock_lead_us = measurement.clock_lead_us;
+    /// Makes an edit's offset count from the current time on its publisher's clock.
+    pub fn set_publisher_clock_lead(&mut self, lead_us: i64) {
+        if let Self::SubmitEdit { publisher_clock_lead_us, .. } = self {
+            *publisher_clock_lead_us = lead_us;
         }
     }
 

@@ -208,6 +208,11 @@ impl Leader {
         self.sessions.get(&session).map(|leader| leader.get_reports(now)).unwrap_or_default()
     }
 
+    /// Returns by how much the clock of `host` is ahead of the session's, or 0 if that is unknown.
+    pub fn get_clock_lead_us(&self, session: SessionId, host: HostId) -> i64 {
+        self.sessions.get(&session).map_or(0, |leader| leader.get_clock_lead_us(host))
+    }
+
     /// Counts the hosts that have the status `Up` only because no host is left to report on them.
     /// Omits the sessions without any.
     pub fn count_silent_hosts(&self, now: MonotonicTime) -> SilentHostCounts {

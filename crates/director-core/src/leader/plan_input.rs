@@ -96,6 +96,12 @@ fn list_usable_hosts(hosts: &HostTrackers) -> impl Iterator<Item = (&HostId, &Ho
     hosts.iter().filter(|(_, host)| host.is_up && (host.is_planned || !host.is_connecting))
 }
 
+/// Returns the `clock_lead_us` of the latest report of `host`, or 0 if the planner does not use it.
+pub(super) fn get_clock_lead_us(hosts: &HostTrackers, host: HostId) -> i64 {
+    let tracker = list_usable_hosts(hosts).find(|(id, _)| **id == host);
+    tracker.and_then(|(_, it)| it.measurement.as_ref()).map_or(0, |report| report.clock_lead_us)
+}
+
 /// Returns the reports that have not expired, as the hosts sent them.
 pub(super) fn collect_reports(now: MonotonicTime, hosts: &HostTrackers) -> Measurements {
     list_usable_hosts(hosts)

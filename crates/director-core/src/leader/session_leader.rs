@@ -18,8 +18,8 @@ use super::incident_batch::IncidentBatch;
 use super::liveness::{count_silent_hosts, find_next_vote_time, find_status_changes};
 use super::plan_input::{
     collect_measurements, collect_reports, compute_connect_timeout, estimate_drain_time,
-    find_blocking_timeout, find_quality_change, has_additional_link, have_renditions_changed,
-    list_connected_hosts, list_retirable_routes,
+    find_blocking_timeout, find_quality_change, get_clock_lead_us, has_additional_link,
+    have_renditions_changed, list_connected_hosts, list_retirable_routes,
 };
 use super::plan_schedule::{PlanCause, PlanSchedule};
 use super::pool::{PoolMachines, SessionPool};
@@ -186,6 +186,10 @@ impl SessionLeader {
 
     pub fn get_reports(&self, now: MonotonicTime) -> Measurements {
         collect_reports(now, &self.hosts)
+    }
+
+    pub fn get_clock_lead_us(&self, host: HostId) -> i64 {
+        get_clock_lead_us(&self.hosts, host)
     }
 
     pub fn count_silent_hosts(&self, now: MonotonicTime) -> usize {

@@ -138,6 +138,9 @@ impl EventLoop {
                 };
                 reply.send(encode_wire(&measurements)).ok();
             }
+            (ShardMessage::GetClockLead { session, host, reply }, Some(leader)) => {
+                reply.send(encode_wire(&leader.core.get_clock_lead_us(session, host))).ok();
+            }
             (ShardMessage::CountSilentHosts(reply), Some(leader)) => {
                 reply.send(leader.core.count_silent_hosts(now)).ok();
             }

@@ -19,6 +19,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
+use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SetOnce, mpsc, watch};
 use tokio::time::Instant;
 use trackmesh_director_core::{
@@ -212,7 +213,8 @@ impl Driver {
         if let Some((session, publisher)) =
             consensus.read_local(|state| action.find_offset_publisher(state))
         {
-            action.set_publisher_clock_lead(publisher, &self.fetch_measurements(session).await?);
+            let request = DriverMessage::GetClockLead(session, publisher);
+            action.set_publisher_clock_lead(self.call_leader(&request).await?);
         }
         action.subtract_request_age(age_us);
         let command = Command { token_hash, ..Command::new(timestamp, action) };
@@ -238,12 +240,13 @@ impl Driver {
         &self,
         session: SessionId,
     ) -> Result<Measurements, ConsensusError> {
-        self.request_measurements(session, MeasurementSource::PlannerInput).await
+        self.call_leader(&DriverMessage::GetMeasurements(session, MeasurementSource::PlannerInput))
+            .await
     }
 
     /// Asks the leader for the current reports, which contain no estimate.
     pub async fn fetch_reports(&self, session: SessionId) -> Result<Measurements, ConsensusError> {
-        self.request_measurements(session, MeasurementSource::Reports).await
+        self.call_leader(&DriverMessage::GetMeasurements(session, MeasurementSource::Reports)).await
     }
 
     /// As [`Self::fetch_reports`], but omits the reports without a crop.
@@ -251,23 +254,20 @@ impl Driver {
         &self,
         session: SessionId,
     ) -> Result<Measurements, ConsensusError> {
-        self.request_measurements(session, MeasurementSource::CropReports).await
+        self.call_leader(&DriverMessage::GetMeasurements(session, MeasurementSource::CropReports))
+            .await
     }
 
     /// Asks the leader how many hosts are up only because no host is left to report on them.
     pub async fn fetch_silent_host_counts(&self) -> Result<SilentHostCounts, ConsensusError> {
-        let request = encode_wire(&DriverMessage::CountSilentHosts);
-        decode(&self.inner.consensus.call_leader(request).await?)
-            .map_err(ConsensusError::from_rejection)
+        self.call_leader(&DriverMessage::CountSilentHosts).await
     }
 
-    async fn request_measurements(
+    async fn call_leader<T: DeserializeOwned>(
         &self,
-        session: SessionId,
-        source: MeasurementSource,
-    ) -> Result<Measurements, ConsensusError> {
-        let request = encode_wire(&DriverMessage::GetMeasurements(session, source));
-        decode(&self.inner.consensus.call_leader(request).await?)
+        request: &DriverMessage,
+    ) -> Result<T, ConsensusError> {
+        decode(&self.inner.consensus.call_leader(encode_wire(request)).await?)
             .map_err(ConsensusError::from_rejection)
     }
 

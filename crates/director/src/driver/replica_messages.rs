@@ -12,6 +12,7 @@ use trackmesh_director_core::{
 };
 use trackmesh_protocol::codec::{decode, encode_wire};
 use trackmesh_protocol::control::HostReport;
+use trackmesh_protocol::ids::HostId;
 
 use super::replica_clock::{ClockClaim, READING_INTERVAL};
 use super::{Driver, read_unix_time};
@@ -43,6 +44,8 @@ pub(super) enum DriverMessage {
     MachineReport(MachineReport),
     /// The reply to a claim that the receiver's clock has reached.
     ClockConfirmation(ClockClaim),
+    /// The leader replies with `Leader::get_clock_lead_us`.
+    GetClockLead(SessionId, HostId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -61,6 +64,11 @@ pub(super) enum ShardMessage {
     GetMeasurements {
         session: SessionId,
         source: MeasurementSource,
+        reply: oneshot::Sender<Vec<u8>>,
+    },
+    GetClockLead {
+        session: SessionId,
+        host: HostId,
         reply: oneshot::Sender<Vec<u8>>,
     },
     CountSilentHosts(oneshot::Sender<SilentHostCounts>),
@@ -95,6 +103,11 @@ pub(super) async fn route_messages(
             Ok(DriverMessage::GetMeasurements(session, source)) => {
                 let Some(reply) = reply else { continue };
                 let message = ShardMessage::GetMeasurements { session, source, reply };
+                shards[find_shard(session)].send(message).await.ok();
+            }
+            Ok(DriverMessage::GetClockLead(session, host)) => {
+                let Some(reply) = reply else { continue };
+                let message = ShardMessage::GetClockLead { session, host, reply };
                 shards[find_shard(session)].send(message).await.ok();
             }
             Ok(DriverMessage::CountSilentHosts) => {

@@ -160,10 +160,7 @@ impl DirectorGroup {
             (GroupInput::Propose(Proposal { mut action, proposer, .. }), Some(leader)) => {
                 let state = &self.replicas[self.last_leader].state;
                 if let Some((session, publisher)) = action.find_offset_publisher(state) {
-                    action.set_publisher_clock_lead(
-                        publisher,
-                        &leader.get_measurements(now, session),
-                    );
+                    action.set_publisher_clock_lead(leader.get_clock_lead_us(session, publisher));
                 }
                 self.propose_action(world, action, proposer)
             }

@@ -266,3 +266,16 @@ fn a_publisher_that_is_down_keeps_or_regains_its_edits_while_it_reports() {
     assert_eq!(cluster.list_hosts(MemberStatus::Down), [0]);
     assert_eq!(submit_blank(&mut cluster), (Verdict::Pending, Incarnation(2)));
 }
+
+#[test]
+fn the_clock_lead_of_a_host_is_that_of_its_latest_report_even_if_that_is_stale() {
+    let mut cluster = Cluster::new(3);
+    let reports = cluster.leader.get_reports(cluster.now, SESSION_ID);
+    let report = HostMeasurement { clock_lead_us: 70_000, ..(*reports[&HostId(1)]).clone() };
+    cluster.get_host(1).has_director_link = false;
+    cluster.send_report(1, HostReport::Measurement(report));
+    cluster.advance_ms(6000);
+    let leads_us =
+        [0, 1, 7].map(|index| cluster.leader.get_clock_lead_us(SESSION_ID, HostId(index)));
+    assert_eq!(leads_us, [0, 70_000, 0]);
+}
