@@ -5,6 +5,9 @@
 /** @type {DegradationState[]} In order of decreasing severity. */
 export const DEGRADATION_STATES = ["shed", "downgraded", "unprotected", "staged", "inactive"];
 
+/** One retransmission over a slower link would miss the deadline. */
+export const BAD_ROUND_TRIP_US = 250_000;
+
 /** A `clear` may wait this long for its track's input delay, so a sooner end cannot be advanced. */
 const CLEAR_DELAY_US = 5_000_000;
 

@@ -1,5 +1,6 @@
 // The live state of one session, and the writes to it.
 
+import { BAD_ROUND_TRIP_US } from "./analysis.js";
 import { ApiError, callApi, listSessions } from "./api.js";
 import { describeVerdict, formatList } from "./format.js";
 import { compactHistory } from "./history.js";
@@ -23,6 +24,8 @@ const STALE_TIMEOUT_MS = 1500;
 const REACTION_TIME_MS = 400;
 /** The directors retain no more changes. */
 const MAX_HISTORY_LENGTH = 4096;
+/** The links that no view shows would grow with the square of the hosts. */
+const STATUS_RESOURCE = `status?min_round_trip_us=${BAD_ROUND_TRIP_US}`;
 const MAX_SAVE_ATTEMPTS = 20;
 /** Covers a change of replica. A later save would no longer be what the user expects. */
 const QUEUE_TIMEOUT_MS = 4000;
@@ -136,7 +139,7 @@ export class Session {
   /** @returns {Promise<SessionState>} */
   async #fetchState() {
     /** @type {Status} */
-    const status = await callApi(`${this.#path}/status`);
+    const status = await callApi(`${this.#path}/${STATUS_RESOURCE}`);
     /** @type {Partial<SessionState>} */
     const previous = this.state.status?.created_at_us === status.created_at_us ? this.state : {};
     const [manifest, plan, { edits }, history] = await Promise.all([
@@ -269,7 +272,7 @@ export class Session {
    */
   async #checkIdentity(createdAtUs) {
     /** @type {Status} */
-    const status = await readBeforeWrite(`${this.#path}/status`);
+    const status = await readBeforeWrite(`${this.#path}/${STATUS_RESOURCE}`);
     if (status.created_at_us !== createdAtUs)
       throw new Error("Not saved: the session has ended, and a new one has its name");
   }

@@ -9,6 +9,7 @@ pub mod operator;
 pub mod platform;
 pub mod runtime_thread;
 pub mod server;
+mod session_permits;
 mod stun_server;
 
 pub use trackmesh_director_core::DirectorState;

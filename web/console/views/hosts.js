@@ -1,7 +1,7 @@
 // Each host's uplink, delay and bad links, and what is shed or unprotected.
 
 import { createElement } from "../../common/dom.js";
-import { DEGRADATION_STATES, computePathDelays } from "../analysis.js";
+import { BAD_ROUND_TRIP_US, DEGRADATION_STATES, computePathDelays } from "../analysis.js";
 import { createBadge, createBox, createFilter, createTable, renderChildren } from "../elements.js";
 import {
   describePacketLoss,
@@ -14,9 +14,6 @@ import { describeEncoder } from "../tally.js";
 import { createDegradationTable } from "./degradations.js";
 
 /** @import { HostStatus, View } from "../types.js" */
-
-/** One retransmission over a slower link would miss the deadline. */
-const BAD_ROUND_TRIP_US = 250_000;
 
 /**
  * @param {import("../session.js").Session} session

@@ -87,14 +87,14 @@ test("Restore leaves a blank that another producer has scheduled", async () => {
   await tab.getButton(`Blank ${track}`).click();
   await tab.getButton(`Restore ${track}`).waitFor();
   const scheduled = await submitEdit({ type: "blank" }, 3_600_000_000);
-  await page.route("**/status", async (route) => {
+  await page.route(/\/status\?/, async (route) => {
     const status = await (await route.fetch()).json();
     const timestampUs = scheduled.target_timestamp_us - 500_000;
     await route.fulfill({ json: { ...status, timestamp_us: timestampUs } });
   });
   await page.getByText(/blank by \S+ from \d/).waitFor();
-  await page.waitForResponse("**/status");
-  await page.waitForResponse("**/status");
+  await page.waitForResponse(/\/status\?/);
+  await page.waitForResponse(/\/status\?/);
   await tab.getButton(`Restore ${track}`).press("Enter");
   await page.getByText(`clear on ${track}`).waitFor();
   assert.deepEqual(await listClearedIds(), [scheduled.id - 1]);
@@ -242,7 +242,7 @@ test("neither many scenes nor a narrow screen hide the Blank buttons", async () 
 });
 
 test("another release, an unconfirmed restore and withheld input have alarms", async () => {
-  await page.route("**/status", async (route) => {
+  await page.route(/\/status\?/, async (route) => {
     const status = await (await route.fetch()).json();
     Object.assign(status.hosts[0], { state: "needs_upgrade", release: "0.2.2" });
     const encoders = [{ track, rendition: 0, state: "refused", reason: "late (confirm_input)" }];
@@ -277,7 +277,7 @@ test("the last seconds of a blank are counted, and move no button", async () => 
   const row = page.locator(".row.video").filter({ hasText: track.split("/")[1] });
   const { height } = await row.boundingBox();
   const clear = await submitEdit({ type: "clear", edit_id: id }, 3_600_000_000);
-  await page.route("**/status", async (route) => {
+  await page.route(/\/status\?/, async (route) => {
     const status = await (await route.fetch()).json();
     await route.fulfill({ json: { ...status, timestamp_us: clear.target_timestamp_us - 3e6 } });
   });

@@ -24,11 +24,13 @@ pub use plan::describe_plan;
 
 use std::sync::Arc;
 
-use axum::Router;
 use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use serde::Serialize;
 use tower_http::compression::predicate::{DefaultPredicate, Predicate, SizeAbove};
 use tower_http::compression::{CompressionLayer, CompressionLevel};
-use trackmesh_director_core::DirectorState;
+use trackmesh_director_core::{DirectorState, SessionId};
 use trackmesh_protocol::api::Problem;
 use trackmesh_protocol::http::{add_openapi_route, add_problem_responses};
 use trackmesh_protocol::keys::SecretHash;
@@ -39,8 +41,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use self::console_origins::ConsoleOrigins;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, ConsensusError};
 use crate::driver::Driver;
+use crate::session_permits::SessionPermits;
 
 /// Exceeds every response that contains a secret.
 const MIN_COMPRESSED_BYTES: u64 = 8192;
@@ -63,7 +66,24 @@ struct ApiState {
     console_origins: ConsoleOrigins,
     /// The open event feeds, by token.
     feed_permits: PermitPool<[u8; 32]>,
+    view_permits: Arc<SessionPermits>,
     metrics: Arc<metrics::RequestMetrics>,
+}
+
+impl ApiState {
+    /// Builds and encodes a view that grows with `session`, off the runtime that serves all sessions.
+    async fn render_view<T: Serialize>(
+        &self,
+        session: SessionId,
+        build_view: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<Response, Problem> {
+        let permit = self.view_permits.acquire_permit(session).await;
+        let rendering = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            Json(build_view()).into_response()
+        });
+        Ok(rendering.await.map_err(ConsensusError::from_rejection)?)
+    }
 }
 
 /// Returns the routes of the crew API and of the hosts' control connection.
@@ -85,6 +105,7 @@ pub fn create_router(
         key_pin,
         console_origins: console_origins.clone(),
         feed_permits: PermitPool::new(events::MAX_FEEDS),
+        view_permits: Arc::default(),
         metrics: Arc::default(),
     };
     let (router, mut description) = OpenApiRouter::with_openapi(ApiDescription::openapi())

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use trackmesh_director_core::Measurements;
 use trackmesh_planner::{compute_host_loads, select_target_rendition};
 use trackmesh_protocol::api::{
@@ -28,15 +28,21 @@ use super::access::{SessionAccess, SessionPath};
 pub(super) async fn get_plan(
     State(api): State<ApiState>,
     access: SessionAccess,
-) -> Result<Json<PlanView>, Problem> {
+) -> Result<Response, Problem> {
     let session = access.read_session(&api).await?;
     let reports = api.driver.fetch_crop_reports(session.id).await.unwrap_or_default();
-    let subscriptions = describe_subscriptions(&session.manifest, &session.plan, &reports);
-    Ok(Json(PlanView { subscriptions, ..describe_plan(&session.manifest, &session.plan) }))
+    api.render_view(session.id, move || {
+        describe_with_reports(&session.manifest, &session.plan, &reports)
+    })
+    .await
 }
 
 /// The targets omit `crop` edits, which only the hosts' reports show.
 pub fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
+    describe_with_reports(manifest, plan, &Measurements::new())
+}
+
+fn describe_with_reports(manifest: &Manifest, plan: &Plan, reports: &Measurements) -> PlanView {
     let routes = (plan.streams.iter())
         .filter(|(stream, _)| manifest.tracks.contains_key(&stream.track))
         .filter(|(_, routes)| {
@@ -53,7 +59,7 @@ pub fn describe_plan(manifest: &Manifest, plan: &Plan) -> PlanView {
         manifest_version: plan.manifest_version,
         routes: routes.collect(),
         load: load.collect(),
-        subscriptions: describe_subscriptions(manifest, plan, &Measurements::new()),
+        subscriptions: describe_subscriptions(manifest, plan, reports),
         degradations: describe_degradations(manifest, plan),
     }
 }

@@ -1,7 +1,11 @@
 //! The live state of a session's hosts and links.
 
-use axum::Json;
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use axum::extract::State;
+use axum::response::Response;
+use serde::Deserialize;
 use trackmesh_director_core::{Measurements, Member, MemberStatus, Session, attribute_packet_loss};
 use trackmesh_planner::compute_host_loads;
 use trackmesh_protocol::api::{
@@ -9,26 +13,61 @@ use trackmesh_protocol::api::{
     PacketLossView, Problem, SessionStatus,
 };
 use trackmesh_protocol::control::{CONTROL_VERSION, RELEASE, describe_release};
+use trackmesh_protocol::http::ApiQuery;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::manifest::Manifest;
-use trackmesh_protocol::measurement::{EncoderState, HostMeasurement};
+use trackmesh_protocol::measurement::{EncoderState, HostMeasurement, LinkMeasurement};
+use trackmesh_protocol::plan::Plan;
+use trackmesh_protocol::time::SessionTimestamp;
+use utoipa::IntoParams;
 
 use super::ApiState;
 use super::access::{SessionAccess, SessionPath};
 use super::plan::describe_degradations;
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StatusQuery {
+    /// Lists only the links to a host's parents, and those to up hosts that are unreachable or have
+    /// at least this round trip. By default, all links.
+    min_round_trip_us: Option<u32>,
+}
+
 /// Returns each host's state, uplink and links, and the subscriptions that are not fully served.
 #[utoipa::path(get, path = "/v1/sessions/{session}/status", tag = "monitoring",
-    params(SessionPath), responses((status = 200, body = SessionStatus)))]
+    params(SessionPath, StatusQuery), responses((status = 200, body = SessionStatus)))]
 pub(super) async fn get_status(
     State(api): State<ApiState>,
     access: SessionAccess,
-) -> Result<Json<SessionStatus>, Problem> {
+    ApiQuery(query): ApiQuery<StatusQuery>,
+) -> Result<Response, Problem> {
     let session = access.read_session(&api).await?;
     let measurements = api.driver.fetch_reports(session.id).await?;
+    let driver = api.driver.clone();
+    api.render_view(session.id, move || {
+        describe_status(&session, &measurements, &query, driver.get_timestamp())
+    })
+    .await
+}
+
+fn describe_status(
+    session: &Session,
+    measurements: &Measurements,
+    query: &StatusQuery,
+    timestamp_us: SessionTimestamp,
+) -> SessionStatus {
     let (manifest, loads) = (&session.manifest, compute_host_loads(&session.plan));
+    let edges = LazyCell::new(|| collect_edges(&session.plan));
+    let is_listed = |host: HostId, peer: HostId, link: &LinkMeasurement| {
+        query.min_round_trip_us.is_none_or(|min_us| {
+            (!link.reachable || link.round_trip_us >= min_us)
+                && get_host_state(session, peer).0 == HostState::Up
+                || edges.contains(&(host, peer))
+        })
+    };
     let hosts = manifest.hosts.iter().map(|(id, host)| {
-        let (state, incarnation) = get_host_state(&session, *id);
+        let (state, incarnation) = get_host_state(session, *id);
         HostStatusView {
             host: host.name.clone(),
             role: host.role,
@@ -42,12 +81,12 @@ pub(super) async fn get_status(
             reserve_bps: loads.get(id).map_or(0, |load| load.reserve_bps),
             measurement: measurements
                 .get(id)
-                .map(|report| describe_measurement(manifest, &measurements, *id, report)),
+                .map(|report| describe_measurement(manifest, measurements, *id, report, is_listed)),
         }
     });
-    Ok(Json(SessionStatus {
-        session: access.session,
-        timestamp_us: api.driver.get_timestamp(),
+    SessionStatus {
+        session: session.name.to_string(),
+        timestamp_us,
         created_at_us: session.created_at,
         director_release: describe_release(Some(RELEASE), CONTROL_VERSION),
         restore_unconfirmed: session.is_restore_unconfirmed,
@@ -55,8 +94,17 @@ pub(super) async fn get_status(
         plan_version: session.plan.version,
         current_scene: manifest.current_scene.clone(),
         hosts: hosts.collect(),
-        packet_losses: describe_packet_losses(&session, &measurements),
+        packet_losses: describe_packet_losses(session, measurements),
         degradations: describe_degradations(manifest, &session.plan),
+    }
+}
+
+/// Returns each host with each of its parents.
+fn collect_edges(plan: &Plan) -> BTreeSet<(HostId, HostId)> {
+    let routes = plan.streams.values().map(|routes| &routes.current);
+    BTreeSet::from_iter(routes.flat_map(|route| {
+        let nodes = route.get_planned_nodes().iter();
+        nodes.filter_map(|node| Some((node.host, route.get_node(node.parent?).host)))
     }))
 }
 
@@ -97,8 +145,10 @@ fn describe_measurement(
     measurements: &Measurements,
     host: HostId,
     report: &HostMeasurement,
+    is_listed: impl Fn(HostId, HostId, &LinkMeasurement) -> bool,
 ) -> MeasurementView {
-    let links = report.links.iter().filter_map(|(peer, link)| {
+    let links = report.links.iter().filter(|(peer, link)| is_listed(host, **peer, link));
+    let links = links.filter_map(|(peer, link)| {
         let loss = measurements.get(peer).and_then(|report| report.inbound_losses.get(&host));
         Some(LinkView {
             peer: manifest.hosts.get(peer)?.name.clone(),
@@ -157,10 +207,101 @@ fn describe_encoders(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use serde_json::{Value, json};
+    use trackmesh_director_core::{
+        Action, Command, CrewRequest, DirectorState, prepare_hello, preview_session,
+    };
+    use trackmesh_protocol::control::{Hello, HelloIntent, InstanceId};
+    use trackmesh_protocol::keys::{PublicKey, Secret};
     use trackmesh_protocol::manifest::{HostRole, TrackKind};
     use trackmesh_protocol::operation::Operation;
 
     use super::*;
+
+    /// All hosts have joined, and `h0` supplies `h1`.
+    fn create_session(host_count: u32) -> Session {
+        let mut state = DirectorState::default();
+        let apply_action = |state: &mut DirectorState, action| {
+            state.apply_command(&Command::new(SessionTimestamp(0), action)).0.unwrap()
+        };
+        apply_action(&mut state, Action::CreateSession { session: "show".into() });
+        let add_host = |index| json!({"op": "add_host", "host": format!("h{index}")});
+        let operations = Value::from_iter((0..host_count).map(add_host).chain([
+            json!({"op": "add_track", "track": "h0/voice", "kind": "audio", "bitrate_bps": 64_000}),
+            json!({"op": "subscribe", "host": "h1", "track": "h0/voice"}),
+        ]));
+        let change = Action::ChangeManifest {
+            request: CrewRequest { session: "show".into(), ..CrewRequest::default() },
+            operations: serde_json::from_value(operations).unwrap(),
+            expected_version: None,
+        };
+        apply_action(&mut state, change);
+        for index in 0..host_count {
+            let (host, secret) = (format!("h{index}"), Secret(index.to_string()));
+            let (hash, expires_at) = (secret.compute_hash(), SessionTimestamp(1_000_000));
+            apply_action(
+                &mut state,
+                Action::CreateInvitation { session: "show".into(), host, hash, expires_at },
+            );
+            let hello = Hello {
+                session: "show".into(),
+                invitation: secret.clone(),
+                public_key: PublicKey([index as u8; 32]),
+                key_proof: secret,
+                intent: HelloIntent::Join { nonce: 0, instance: InstanceId(0), addresses: vec![] },
+                retained: None,
+                started_at: None,
+                process_age_us: 0,
+                process_history: Default::default(),
+            };
+            let join = prepare_hello(&state, &hello, SessionTimestamp(0)).unwrap().unwrap();
+            apply_action(&mut state, join);
+        }
+        let mut session = Session::clone(state.find_session("show").unwrap());
+        let measurements = create_measurements(2);
+        session.plan = preview_session(&session, &measurements, &false.into()).plan.into();
+        session
+    }
+
+    fn create_measurements(host_count: u32) -> Measurements {
+        let link = LinkMeasurement { reachable: true, round_trip_us: 30_000, loss_permille: 0 };
+        Measurements::from_iter((0..host_count).map(|host| {
+            let peers = (0..host_count).filter(|peer| *peer != host);
+            let report = HostMeasurement {
+                uplink_limit_bps: 10_000_000,
+                uplink_estimate_bps: 10_000_000,
+                links: peers.map(|peer| (HostId(peer), link)).collect(),
+                ..HostMeasurement::default()
+            };
+            (HostId(host), Arc::new(report))
+        }))
+    }
+
+    #[test]
+    fn a_status_with_a_minimum_round_trip_lists_only_planned_slow_and_unreachable_links() {
+        let (mut session, mut measurements) = (create_session(250), create_measurements(250));
+        Arc::make_mut(&mut session.members).get_mut(&HostId(9)).unwrap().status =
+            MemberStatus::Down;
+        let links = &mut Arc::make_mut(measurements.get_mut(&HostId(2)).unwrap()).links;
+        for (peer, reachable, round_trip_us) in [(3, true, 250_000), (4, false, 0), (9, false, 0)] {
+            links.insert(
+                HostId(peer),
+                LinkMeasurement { reachable, round_trip_us, loss_permille: 0 },
+            );
+        }
+        let [all, selected] = [None, Some(250_000)].map(|min_round_trip_us| {
+            let query = StatusQuery { min_round_trip_us };
+            let status = describe_status(&session, &measurements, &query, SessionTimestamp(0));
+            Vec::from_iter(status.hosts.into_iter().flat_map(|view| {
+                let links = view.measurement.unwrap().links.into_iter();
+                links.map(move |link| format!("{} {}", view.host, link.peer))
+            }))
+        });
+        assert_eq!(all.len(), 250 * 249);
+        assert_eq!(selected, ["h1 h0", "h2 h3", "h2 h4"]);
+    }
 
     #[test]
     fn the_first_default_rendition_with_a_failure_of_its_own_is_listed() {

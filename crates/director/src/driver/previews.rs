@@ -1,19 +1,18 @@
 //! Runs dry runs on their own workers, so that they delay neither a plan nor another session's.
 
-use std::collections::HashMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use trackmesh_director_core::{Preview, Session, SessionId, preview_change, preview_session};
+use trackmesh_director_core::{Preview, Session, preview_change, preview_session};
 use trackmesh_protocol::api::ChangeRequest;
 use trackmesh_protocol::panic_guard::{PanicError, catch_panic};
 
 use super::{Driver, SubmitError};
 use crate::consensus::ConsensusError;
+use crate::session_permits::SessionPermits;
 
 const SHORT_RUN_COUNT: usize = 2;
 /// A run that takes longer continues as a long run, or fails.
@@ -24,8 +23,7 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct PreviewWorkers {
     short_runs: Semaphore,
     long_runs: Semaphore,
-    /// One permit for each session.
-    session_runs: Mutex<HashMap<SessionId, Weak<Semaphore>>>,
+    session_runs: SessionPermits,
 }
 
 impl Default for PreviewWorkers {
@@ -33,19 +31,8 @@ impl Default for PreviewWorkers {
         Self {
             short_runs: Semaphore::new(SHORT_RUN_COUNT),
             long_runs: Semaphore::new(LONG_RUN_COUNT),
-            session_runs: Mutex::default(),
+            session_runs: SessionPermits::default(),
         }
-    }
-}
-
-impl PreviewWorkers {
-    fn get_session_runs(&self, session: SessionId) -> Arc<Semaphore> {
-        let mut sessions = self.session_runs.lock();
-        sessions.retain(|_, runs| runs.strong_count() > 0);
-        let runs = sessions.get(&session).and_then(Weak::upgrade);
-        let runs = runs.unwrap_or_else(|| Arc::new(Semaphore::new(1)));
-        sessions.insert(session, Arc::downgrade(&runs));
-        runs
     }
 }
 
@@ -71,7 +58,7 @@ impl Driver {
     ) -> Result<Result<Preview, PanicError>, SubmitError> {
         let workers = &self.inner.preview_workers;
         let acquisition = async {
-            let session_permit = workers.get_session_runs(session.id).acquire_owned().await;
+            let session_permit = workers.session_runs.acquire_permit(session.id).await;
             (session_permit, workers.short_runs.acquire().await)
         };
         let (session_permit, short_permit) =
