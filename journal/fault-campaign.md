@@ -133,11 +133,11 @@ estimators. Only the P2 and P6 failures were traced.
 | P2 | 1 | Four frames of 521 to 525 ms (9104455) |
 | P6 | 1 | 117 ms of traffic beyond the limit (9101703) |
 
-**P2, seed 9104455: in the product, and open.** The publisher's uplink fell to 81 kbps, and 60 ms later its clock stepped forward by 445 ms.
+**P2, seed 9104455: in the product, and [since fixed](bugs/clock-jump-behind-a-queue.md).** The publisher's uplink fell to 81 kbps, and 60 ms later its clock stepped forward by 445 ms.
 After a step, a link takes the shortest transit time since then for an empty queue, but every packet now waited at the router. The relay node
 computed ages that were 148 ms too low for at least 450 ms, and three subscribers inherited the error. Without the step, the seed passes.
 This is the limit of seeds 201 and 296. Their allowance of 100 ms is the queue's length, and omits a packet's own serialization, up to 127 ms at this rate.
-The allowance was not raised. Counting the queueing delay from before a step as age is a possible fix that was not tried.
+The allowance was not raised.
 
 **P6, seed 9101703: in the simulator.** A host had closed its director connection during a cut. When a `director_delay` ended, 284 messages of that
 connection arrived at once, and the simulator recorded about 40 kB of TCP acknowledgements for their 2.3 MB. A closed socket answers with a reset instead,

@@ -113,8 +113,11 @@ pub struct LinkClock {
     pub outbound_queue_delay: Duration,
     /// `None` before the first feedback: a handshake's round trip includes key agreement.
     smoothed_round_trip: Option<i64>,
-    /// The minimum round trip of the previous connection with the peer, and when it expires.
+    /// The minimum round trip of the previous connection or before a clock step, and when it expires.
     inherited_round_trip: Option<(i64, MonotonicTime)>,
+    /// From a step of the peer's clock to the next measured round trip: the minimum inbound transit
+    /// time if the first packet after the step has queued as long as the last one before it.
+    stepped_minimum: Option<i64>,
 }
 
 impl LinkClock {
@@ -127,6 +130,7 @@ impl LinkClock {
             outbound_queue_delay: Duration::ZERO,
             smoothed_round_trip: None,
             inherited_round_trip: None,
+            stepped_minimum: None,
         }
     }
 
@@ -156,6 +160,8 @@ impl LinkClock {
         follows_stall: bool,
     ) -> Duration {
         let max_decrease = if follows_stall { MAX_BACKLOG_DECREASE } else { MAX_TRANSIT_DECREASE };
+        let previous_queue_delay = (self.latest_inbound_transit - self.inbound.value).max(0);
+        let (round_trip, was_inferred) = (self.get_symmetric_round_trip(), self.outbound.inferred);
         self.latest_inbound_transit = now.0 - peer_send_time;
         let queue_delay = self.inbound.record_sample(
             now,
@@ -163,6 +169,13 @@ impl LinkClock {
             max_decrease,
             &mut self.outbound,
         );
+        if self.outbound.inferred && !was_inferred {
+            // A queue that outlasts the step would otherwise pass for a part of the clock offset.
+            // The backlog of a local stall is no such queue, because it shrinks with each packet.
+            self.stepped_minimum =
+                (!follows_stall).then_some(self.latest_inbound_transit - previous_queue_delay);
+            self.inherit_round_trip(now, round_trip);
+        }
         self.update_asymmetry(now, INBOUND, self.latest_inbound_transit);
         queue_delay
     }
@@ -189,6 +202,7 @@ impl LinkClock {
         if (self.inbound.inferred || self.outbound.inferred) && (1..max_sample).contains(&sample) {
             self.inbound = MinimumTransit::new(now, self.latest_inbound_transit);
             self.outbound = MinimumTransit::new(now, transit);
+            self.stepped_minimum = None;
             self.asymmetry.handle_step([self.inbound.value, self.outbound.value]);
         }
         self.smoothed_round_trip = Some(smoothed + (sample - smoothed) / 8);
@@ -200,6 +214,7 @@ impl LinkClock {
     /// clock step and raise the minimum, so that packet's own transit time bounds the result.
     pub fn to_local_time(&self, peer_time: i64) -> MonotonicTime {
         let transit = self.inbound.value.min(self.latest_inbound_transit);
+        let transit = self.stepped_minimum.map_or(transit, |minimum| minimum.min(transit));
         // A handshake can span a pause of this process, so until the first feedback its whole
         // round trip counts as inbound delay.
         let outbound_delay = self

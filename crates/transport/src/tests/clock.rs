@@ -75,6 +75,21 @@ fn peer_that_restarts_behind_a_standing_queue_keeps_the_age_of_its_messages() {
     }
 }
 
+/// A short queue lets the next feedback end the step's inference, and a long one does not.
+#[test]
+fn clock_jump_behind_a_queue_makes_no_message_look_younger() {
+    for (queue_delay_us, elapsed_ms) in [(60_000, 1000), (200_000, 0), (200_000, 2000)] {
+        let mut network = Network::create_connected(2);
+        network.nodes[0].extra_delay_us = queue_delay_us;
+        network.send_message(0, 1, MessageClass::Audio, vec![0]);
+        network.advance_ms(10);
+        network.nodes[0].clock_offset_us += 445_000;
+        network.advance_ms(elapsed_ms);
+        let error_us = measure_origin_error_us(&mut network, 0);
+        assert!(error_us.abs() <= 3500, "queue_delay_us={queue_delay_us} error_us={error_us}");
+    }
+}
+
 #[test]
 fn longer_path_of_a_restarted_peer_counts_as_symmetric_after_ten_seconds() {
     let mut network = Network::create_connected(2);
