@@ -103,7 +103,7 @@ impl Draft<'_> {
         self.run_transaction(|draft| {
             let is_attached = (relays.iter()).any(|relay| {
                 draft.attach_outside_subtree(stream, host, |draft| {
-                    draft.attach_relay(stream, *relay, constraints)
+                    draft.attach_relay(stream, host, *relay, constraints)
                 }) && attach(draft)
             });
             if is_attached {
@@ -113,12 +113,33 @@ impl Draft<'_> {
         })
     }
 
-    /// Adds `relay` as a leaf or, if no parent has capacity, between a leaf and its parent.
-    fn attach_relay(&mut self, stream: StreamIndex, relay: Node, constraints: Constraints) -> bool {
+    /// Adds `relay` for `host` as a leaf, below a further relay if it has no link to the tree, or, if
+    /// no parent has capacity, between a leaf and its parent.
+    fn attach_relay(
+        &mut self,
+        stream: StreamIndex,
+        host: HostIndex,
+        relay: Node,
+        constraints: Constraints,
+    ) -> bool {
         let node_count = self.streams[stream].tree.nodes().len();
+        // It may have joined as the parent of an earlier relay.
+        if !self.can_insert(stream, &relay) {
+            return false;
+        }
         self.relay_search_cost += node_count;
         if self.attach_leaf(stream, relay, constraints) {
             return true;
+        }
+        if self.list_linked_hosts(stream, relay.host).is_empty() {
+            let parents = self.list_unused_relays(stream, &relay).into_iter();
+            return parents.filter(|parent| parent.host != host).any(|parent| {
+                self.run_transaction(|draft| {
+                    draft.relay_search_cost += node_count;
+                    draft.attach_leaf(stream, parent, constraints)
+                        && draft.attach_leaf(stream, relay, constraints)
+                })
+            });
         }
         let state = &self.streams[stream];
         if self.get_headroom_bps(relay.host) < 2 * state.usage.copy_bps {

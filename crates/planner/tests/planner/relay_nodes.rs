@@ -112,3 +112,23 @@ fn a_relay_node_does_not_join_below_the_host_that_it_protects() {
     session.run_planner();
     assert_eq!(session.plan.degradations, []);
 }
+
+#[test]
+fn a_new_route_crosses_two_relay_nodes_if_each_end_reaches_only_one() {
+    let parameters = Parameters {
+        performer_count: 2,
+        relay_count: 2,
+        private_count: 2,
+        video_count: 1,
+        audio_count: 1,
+        ..REFERENCE
+    };
+    let mut session = Session::new(parameters, 0);
+    for (host, peer) in [(0, 3), (3, 0), (1, 2), (2, 1)] {
+        session.get_measurement_mut(HostId(host)).links.get_mut(&HostId(peer)).unwrap().reachable =
+            false;
+    }
+    session.settle_plan();
+    assert_eq!(session.count_degradations(DegradationState::Shed), 0);
+    assert_eq!(session.collect_parents().len(), 4 * 3);
+}
