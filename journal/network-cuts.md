@@ -57,3 +57,26 @@ The third row is the cost: a brief cut now moves edges, some of them to relays. 
 the populations `machine-stalls`, `uplink-stalls` and `jitter` gave the same figures as without the rule on 10 seeds. Of 800 new campaign schedules, the same 2 fail before and after.
 
 With the third variant, a cut took 21 to 26 plans in its first second, as the reports arrived. The session's limit of 20 runs a second, with a burst of 60, bounds that.
+
+## Uneven cuts
+
+In these cases of 20 hosts, no encoder answers keyframe requests, and keyframes are 2 s apart. So the decodable freeze is the outage plus up to 2 s.
+*Relays* cuts 6 hosts from the other 14, beside two idle relay nodes. *Bridges* cuts them from 10, and 4 performers reach all.
+
+The six hosts had lost most of their peers, so the leader waited 700 ms. But their peers had not, which a stall of all links cannot explain.
+A link now takes the shorter wait of its two ends.
+
+| Seeds 9101 to 9103 | Missed frames, before and after | Decodable freeze, ms, before | After |
+|---|---|---|---|
+| Relays | 6,110; 2,804 | 2,800 to 2,867 | 2,233 to 2,400 |
+| Bridges | 1,367; 942 | 2,533 to 3,367 | 2,500 to 3,133 |
+
+In one of ten seeds of *relays*, a host's report came 7 ms after the votes against it, and it was down for 425 ms. A vote now waits 300 ms if its
+voter has just lost another peer that also reports the loss. That seed went from 2,567 to 2,433 ms, and the others are unchanged.
+
+**What stands in the way of 1.5 s:** one lost frame costs up to 2 s here. The reports are complete after 300 ms, the plan follows at about 350 ms, and the frames that were
+in flight at the cut have expired by then. Only a standing copy on both sides would lose none; see [bridges](bridges.md).
+The same holds if 24 of 40 hosts are cut off: about 24 frames are lost in all, and pictures freeze for 1 to 2 s.
+
+**What failed:** in that case an orphan asks unreachable members in turn, for 80 ms each. Preferring members that it has heard since the outage raised the missed frames
+from 24 to 69 (five seeds), and to 51 if it also probes all members at once.

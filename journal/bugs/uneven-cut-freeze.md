@@ -8,4 +8,4 @@
 
 **Fix:** Such a host is in a cut too. The planner sees it after 700 ms, when a host that has lost all links has no idle one left.
 
-**Test:** `an_uneven_cut_with_a_bridge_takes_no_host_down`, `the_plan_bypasses_an_uneven_cut_within_800_ms_although_idle_links_fail_later`.
+**Test:** `an_uneven_cut_with_a_bridge_takes_no_host_down`, `the_plan_bypasses_an_uneven_cut_within_350_ms_although_idle_links_fail_later`.

@@ -19,8 +19,8 @@ const REPORT_DEADLINE: Duration = Duration::from_secs(3);
 const MIN_LINK_OUTAGE: Duration = Duration::from_secs(1);
 /// The same for a cut, which rules out a host failure. See `list_cut_links`.
 const MIN_CUT_DURATION: Duration = Duration::from_millis(200);
-/// The same at a host that has lost most of its peers. If it has lost all, its idle links time out
-/// within this time, and it is declared down.
+/// The same if both ends have lost most of their peers, as when all links stall. A host that has
+/// lost all is declared down within this time.
 const MIN_WIDE_CUT_DURATION: Duration = Duration::from_millis(700);
 
 /// The hosts that are up or down.
@@ -194,11 +194,12 @@ pub(super) fn list_cut_links(
             .filter_map(|(&(id, peer), start)| Some((id, *outages.get(&(peer, id))?.max(start)))),
     );
     let cut_links = outages.into_iter().filter_map(|((id, peer), start)| {
-        let find_visible_time = |end| {
+        let find_cut_start = |end| {
             let range = (end, start - MIN_LINK_OUTAGE)..=(end, MonotonicTime::MAX);
-            cut_starts.range(range).next().map(|(_, cut_start)| *cut_start + min_durations[&end])
+            cut_starts.range(range).next().map(|(_, cut_start)| *cut_start)
         };
-        Some(((id, peer), find_visible_time(id)?.max(find_visible_time(peer)?)))
+        let cut_start = find_cut_start(id)?.max(find_cut_start(peer)?);
+        Some(((id, peer), cut_start + min_durations[&id].min(min_durations[&peer])))
     });
     cut_links.collect()
 }

@@ -162,9 +162,15 @@ impl Evaluation<'_> {
         }
         let awaits_reports = self.now < tracker.tracked_since + INITIAL_REPORT_PERIOD;
         let min_outage = get_min_outage(self.now, self.hosts, subject.id);
+        let is_connected = self.graph.connected_hosts.contains(&subject.id);
         let mut undated_count = 0;
         for voter in outages {
             let start = voter.tracker.get_outage_start(subject.id);
+            let min_outage = if is_connected && self.is_in_new_cut(voter) {
+                MIN_DAMPED_OUTAGE
+            } else {
+                min_outage
+            };
             if start.is_some_and(|start| self.now < start + min_outage) {
                 votes.outstanding += 1;
             } else if self.may_have_lost_own_network(voter, subject)
@@ -205,6 +211,16 @@ impl Evaluation<'_> {
         if outages.iter().any(|voter| self.has_reported_loss(subject, voter)) {
             outages.clear();
         }
+    }
+
+    /// Returns whether `voter` and a peer have just lost each other. Its other outages may then belong to
+    /// that cut, although their second ends have not reported yet.
+    fn is_in_new_cut(&self, voter: &GraphNode) -> bool {
+        self.hosts.iter().any(|(id, peer)| {
+            [voter.tracker.get_outage_start(*id), peer.get_outage_start(voter.id)]
+                .iter()
+                .all(|start| start.is_some_and(|start| self.now < start + MIN_DAMPED_OUTAGE))
+        })
     }
 
     fn has_reported_loss(&self, host: &GraphNode, peer: &GraphNode) -> bool {

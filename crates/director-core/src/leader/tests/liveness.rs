@@ -229,9 +229,23 @@ fn an_uneven_cut_with_a_bridge_takes_no_host_down() {
 }
 
 #[test]
-fn the_plan_bypasses_an_uneven_cut_within_800_ms_although_idle_links_fail_later() {
+fn a_host_that_reports_an_uneven_cut_last_stays_up() {
     let mut cluster = Cluster::new(9);
-    for (peers, duration_ms) in [(2..5, 100), (5..8, 700)] {
+    for second in 2..8 {
+        cluster.cut_link(1, second);
+        cluster.get_host(second).blocked_peers.push(HostId(0));
+    }
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_hosts(Down), [0; 0]);
+    // Without its own report, the host may have failed.
+    cluster.advance_ms(250);
+    assert_eq!(cluster.list_hosts(Down), [0]);
+}
+
+#[test]
+fn the_plan_bypasses_an_uneven_cut_within_350_ms_although_idle_links_fail_later() {
+    let mut cluster = Cluster::new(9);
+    for (peers, duration_ms) in [(2..5, 100), (5..8, 250)] {
         peers.for_each(|second| (0..2).for_each(|first| cluster.cut_link(first, second)));
         cluster.advance_ms(duration_ms);
     }
