@@ -6,6 +6,6 @@
 
 **Cause:** The publisher dropped the end after 10 s.
 
-**Fix:** In [the record](../off-air-record.md), the same name inherits at any time, and another for 70 s.
+**Fix:** In [the record](../off-air-record.md), a track that is added inherits at any time.
 
-**Test:** `a_track_inherits_the_edit_of_its_namesake_at_any_time_and_that_of_another_within_70_s`.
+**Test:** `a_track_inherits_the_edit_of_its_namesake_and_of_the_other_removed_tracks_of_its_host`.

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{decode, encode_wire};
-use crate::control::{Checkpoint, HostMessage, HostSnapshot};
+use crate::control::{Checkpoint, HostMessage, HostSnapshot, Peer};
 use crate::edit::Edit;
 use crate::ids::{HostId, Incarnation, TrackId};
 use crate::keys::{PublicKey, SecretHash};
@@ -85,6 +85,8 @@ pub struct Renewal {
     pub off_air: (u64, BTreeMap<TrackId, HidingEnds>),
     /// Those of the joined hosts that subscribe to one of its tracks, or publish one of its subscriptions.
     pub public_keys: BTreeMap<HostId, PublicKey>,
+    /// Those of these hosts to which it may link, and whose join it may have missed.
+    pub peers: BTreeMap<HostId, Peer>,
     /// The first revision after each recent start of the group, with that start's ID, in order.
     pub start_ids: Vec<(u64, u32)>,
     /// Replaces the other fields if the host may lack one of its tracks, which it can publish only

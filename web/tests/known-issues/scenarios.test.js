@@ -1,4 +1,4 @@
-// Simulated sessions that show the README's known issues. All but FIXED_RUNS are expected to fail.
+// Simulated sessions that show the README's known issues. All but FIXED_RUNS and FIXED_FILES are expected to fail.
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readdirSync } from "node:fs";
@@ -16,6 +16,7 @@ const FIXED_RUNS = new Map([
   ["peering-failure", "1"],
   ["uneven-uplinks", "301"],
 ]);
+const FIXED_FILES = ["peer-restarts-during-pause-1.toml"];
 
 /** A file is named `CAUSE-SEED.toml`. */
 const RUNS = [
@@ -38,7 +39,8 @@ describe("known issues in the simulator", { concurrency: availableParallelism() 
         (error) => error,
       );
       const { violations } = JSON.parse(stdout);
-      const todo = FIXED_RUNS.has(scenario) ? false : "known issue";
+      const isFixed = FIXED_RUNS.has(scenario) || FIXED_FILES.includes(path.basename(scenario));
+      const todo = isFixed ? false : "known issue";
       await context.test("keeps its promises and gates", { todo }, () => {
         assert.equal(violations[0], undefined);
       });

@@ -12,7 +12,10 @@ use trackmesh_protocol::route::Route;
 use trackmesh_protocol::time::SessionTimestamp;
 
 use super::visibility::{build_snapshot, list_edits, list_tracks};
-use crate::{MemberStatus, Session};
+use crate::{Member, MemberStatus, Session};
+
+/// A host may have missed what happened up to this long before it was declared down.
+const MAX_DETECTION_DELAY_US: u64 = 5_000_000;
 
 pub(super) type DownHosts = BTreeMap<HostId, DownHost>;
 
@@ -30,15 +33,16 @@ impl Clone for DownHostCache {
 pub(super) struct DownHost {
     /// The joined hosts that read one of its tracks, or whose track it reads.
     counterparts: BTreeSet<HostId>,
-    /// The latest join of one of `counterparts`.
-    pub latest_join: Option<SessionTimestamp>,
+    /// The latest join of one of `counterparts` that the host may have missed.
+    pub missed_join: Option<SessionTimestamp>,
+    /// Whether the host may lack one of its tracks.
+    pub needs_snapshot: bool,
     routes: Vec<Arc<Route>>,
     /// Whether one of `routes` has a subscriber that the host never served.
     has_new_subscriber: bool,
     pub has_pending_edit: bool,
     pub off_air: BTreeMap<TrackId, HidingEnds>,
-    /// Indexed by `needs_snapshot`.
-    envelopes: [OnceLock<Option<Envelope>>; 2],
+    envelope: OnceLock<Option<Envelope>>,
 }
 
 /// Only the first call for a revision reads the session.
@@ -53,7 +57,10 @@ fn collect_down_hosts(session: &Session) -> DownHosts {
     #[cfg(test)]
     crate::test_harness::record_work();
     let members = session.members.iter().filter(|(_, member)| member.status == MemberStatus::Down);
-    let mut hosts = DownHosts::from_iter(members.map(|(id, _)| (*id, DownHost::default())));
+    let mut hosts = DownHosts::from_iter(members.map(|(id, member)| {
+        let needs_snapshot = member.track_added_at.is_some_and(|it| may_have_missed(member, it));
+        (*id, DownHost { needs_snapshot, ..DownHost::default() })
+    }));
     if hosts.is_empty() {
         return hosts;
     }
@@ -65,7 +72,9 @@ fn collect_down_hosts(session: &Session) -> DownHosts {
                 && member.status.is_joined()
             {
                 host.counterparts.insert(other);
-                host.latest_join = host.latest_join.max(Some(member.joined_at));
+                if may_have_missed(&session.members[&id], member.joined_at) {
+                    host.missed_join = host.missed_join.max(Some(member.joined_at));
+                }
             }
         }
     }
@@ -86,6 +95,10 @@ fn collect_down_hosts(session: &Session) -> DownHosts {
     hosts
 }
 
+fn may_have_missed(member: &Member, time: SessionTimestamp) -> bool {
+    member.down_at.is_some_and(|it| it.0.saturating_sub(time.0) < MAX_DETECTION_DELAY_US)
+}
+
 fn has_new_subscriber(plan: &Plan, route: &Route) -> bool {
     let entries = &plan.degradations;
     route.dormant_count > 0
@@ -98,28 +111,17 @@ fn has_new_subscriber(plan: &Plan, route: &Route) -> bool {
 
 impl DownHost {
     /// Returns the host's current routes if it may lack a track, or if one has a new subscriber.
-    pub fn get_extended_routes(&self, may_lack_track: bool) -> &[Arc<Route>] {
-        if self.has_new_subscriber || may_lack_track { &self.routes } else { &[] }
+    pub fn get_extended_routes(&self) -> &[Arc<Route>] {
+        if self.has_new_subscriber || self.needs_snapshot { &self.routes } else { &[] }
     }
 
     /// `host` and `session` must be those of this entry. Only the first call seals the renewal.
-    pub fn get_renewal(
-        &self,
-        session: &Session,
-        host: HostId,
-        needs_snapshot: bool,
-    ) -> Option<&Envelope> {
-        let envelope = &self.envelopes[usize::from(needs_snapshot)];
-        envelope.get_or_init(|| self.seal_renewal(session, host, needs_snapshot)).as_ref()
+    pub fn get_renewal(&self, session: &Session, host: HostId) -> Option<&Envelope> {
+        self.envelope.get_or_init(|| self.seal_renewal(session, host)).as_ref()
     }
 
     /// Omits the snapshot, and then the routes, if they do not fit.
-    fn seal_renewal(
-        &self,
-        session: &Session,
-        host: HostId,
-        needs_snapshot: bool,
-    ) -> Option<Envelope> {
+    fn seal_renewal(&self, session: &Session, host: HostId) -> Option<Envelope> {
         #[cfg(test)]
         crate::test_harness::record_work();
         let key = session.derive_proxy_keys(host)?.renewals;
@@ -133,13 +135,19 @@ impl DownHost {
             ended_incarnation: member.get_ended_incarnation(),
             tracks: list_tracks(session, host).collect(),
             edits: list_edits(session, host),
-            routes: self.get_extended_routes(needs_snapshot).to_vec(),
+            routes: self.get_extended_routes().to_vec(),
             off_air: (session.manifest.version, self.off_air.clone()),
             public_keys: (self.counterparts.iter())
                 .map(|id| (*id, session.members[id].peer.public_key))
                 .collect(),
+            peers: (self.counterparts.iter().map(|id| (*id, &session.members[id])))
+                .filter(|(id, it)| {
+                    session.may_link(host, *id) && may_have_missed(member, it.joined_at)
+                })
+                .map(|(id, it)| (id, it.peer.clone()))
+                .collect(),
             start_ids: session.list_start_ids(),
-            snapshot: needs_snapshot.then(|| build_signed_snapshot(session, host)).flatten(),
+            snapshot: self.needs_snapshot.then(|| build_signed_snapshot(session, host)).flatten(),
         };
         seal_envelope(&renewal)
             .or_else(|| renewal.snapshot.take().and_then(|_| seal_envelope(&renewal)))

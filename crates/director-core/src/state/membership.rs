@@ -10,7 +10,7 @@ use trackmesh_protocol::control::{
 };
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId};
 use trackmesh_protocol::keys::SecretHash;
-use trackmesh_protocol::manifest::HostRole;
+use trackmesh_protocol::manifest::{HostRole, Manifest};
 use trackmesh_protocol::proxy::ProxyKeys;
 use trackmesh_protocol::time::SessionTimestamp;
 use trackmesh_protocol::validation::InvalidValue;
@@ -64,6 +64,12 @@ pub struct Member {
     /// That of the join.
     #[serde(default)]
     pub(super) control_version: u32,
+    /// When the host was last declared down.
+    #[serde(default)]
+    pub(crate) down_at: Option<SessionTimestamp>,
+    /// When the host last got a track, since its join.
+    #[serde(default)]
+    pub(crate) track_added_at: Option<SessionTimestamp>,
 }
 
 impl Member {
@@ -295,6 +301,8 @@ impl Session {
             joined_revision: if has_fences { self.revision } else { 0 },
             forgotten_through: None,
             control_version,
+            down_at: None,
+            track_added_at: None,
         };
         Arc::make_mut(&mut self.members).insert(host, member);
         // The fences from before an epoch also stand for the processes of the lost commands.
@@ -383,9 +391,13 @@ impl Session {
         {
             self.advance_revision();
         }
+        let now = (!self.has_quirk(Quirk::UntimedOutages)).then_some(self.updated_at);
         if let Some(member) = Arc::make_mut(&mut self.members).get_mut(&host)
             && member.status.is_joined()
         {
+            if (member.status, status) == (MemberStatus::Up, MemberStatus::Down) {
+                member.down_at = now;
+            }
             member.status = status;
             member.is_publisher_unavailable &= status != MemberStatus::Up;
             match status {
@@ -396,6 +408,17 @@ impl Session {
                 }
             }
             self.announce_peer(host);
+        }
+    }
+
+    /// Call it before `next` replaces the manifest.
+    pub(super) fn record_added_tracks(&mut self, next: &Manifest) {
+        for (_, track) in next.tracks.range(self.manifest.next_track_id..) {
+            if !self.has_quirk(Quirk::UntimedOutages)
+                && let Some(member) = Arc::make_mut(&mut self.members).get_mut(&track.publisher)
+            {
+                member.track_added_at = Some(self.updated_at);
+            }
         }
     }
 

@@ -247,6 +247,7 @@ impl Session {
             self.remove_members(|host| !manifest.hosts.contains_key(&host));
         }
         self.record_added_performers(&manifest);
+        self.record_added_tracks(&manifest);
         if !self.has_quirk(Quirk::NoOffAirRecord) {
             let find_edit_end = |track| self.edits.list_hiding_ends(track).max();
             let manifests = [&*self.manifest, &manifest];

@@ -100,6 +100,12 @@ impl Member {
         for (host, public_key) in renewal.public_keys {
             self.relay.delivery.keyring.insert_joined_host(host, public_key);
         }
+        for (host, peer) in &renewal.peers {
+            let known = self.peers.get(host).map(|it| it.incarnation);
+            if self.manifest.hosts.contains_key(host) && known < Some(peer.incarnation) {
+                self.upsert_peer(now, *host, peer);
+            }
+        }
         if renewal.off_air.0 > self.renewals.off_air.0 {
             self.renewals.off_air = renewal.off_air;
             self.apply_renewed_hiding(now);

@@ -415,7 +415,7 @@ impl Member {
         self.report_decisions(outputs, now);
     }
 
-    fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {
+    pub fn upsert_peer(&mut self, now: MonotonicTime, host: HostId, peer: &Peer) {
         self.has_topology_change = true;
         self.relay.delivery.keyring.insert_joined_host(host, peer.public_key);
         if host != self.host {

@@ -24,6 +24,7 @@ pub fn create_renewal(network: &Network) -> Renewal {
         routes: Vec::new(),
         off_air: Default::default(),
         public_keys: Default::default(),
+        peers: Default::default(),
         start_ids: Vec::new(),
         snapshot: None,
     }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trackmesh_protocol::ids::HostId;
+use trackmesh_protocol::ids::{HostId, TrackId};
 use trackmesh_protocol::manifest::{HostRole, TrackKind};
 use trackmesh_protocol::plan::{Degradation, DegradationCause, DegradationState};
 use trackmesh_protocol::route::{Route, RouteNode};
@@ -15,6 +15,17 @@ use trackmesh_protocol::route::{Route, RouteNode};
 use super::draft::{Draft, Stream};
 use super::network::clamp_bitrate;
 use crate::{PlanInput, find_degradation};
+
+impl PlanInput<'_> {
+    /// Returns whether a subscription without a node may get a dormant one: it is new, or has lost
+    /// its node only because one of its hosts has left.
+    pub(crate) fn may_start_dormant(&self, track: TrackId, host: HostId) -> bool {
+        self.is_new_subscription(track, host)
+            || find_degradation(self.plan, track, host).is_some_and(|entry| {
+                entry.awaits_resumption && entry.state == DegradationState::Inactive
+            })
+    }
+}
 
 impl Draft<'_> {
     /// Marks each inactive subscription that may need a new plan after its
@@ -115,8 +126,8 @@ impl Draft<'_> {
         route.dormant_count = (route.nodes.len() - planned_count) as u8;
     }
 
-    /// Lists the subscribers that `stream` gets as dormant nodes, because their subscriptions were saved
-    /// while they or the publisher were suspect. They take the best rendition that is in use
+    /// Lists the subscribers that `stream` gets as dormant nodes, because their subscriptions were saved,
+    /// or one end joined again, while the other was suspect. They take the best rendition that is in use
     /// and not above their target, or else that target.
     pub fn list_new_dormant_subscribers(&self, stream: &Stream) -> Vec<HostId> {
         let PlanInput { measurements, suspects, .. } = self.input;
@@ -137,7 +148,7 @@ impl Draft<'_> {
                 measurements.get(host).and_then(|report| report.downlink_estimate_bps);
             (suspects.contains(host) || suspects.contains(&track.publisher))
                 && self.input.is_joined(*host)
-                && self.input.is_new_subscription(stream.id.track, *host)
+                && self.input.may_start_dormant(stream.id.track, *host)
                 && (stream.kind == TrackKind::Audio || downlink_bps.is_none())
                 && select_stream(*host) == stream.id
                 && routes.clone().flat_map(|route| route.iter_subscribers()).all(|it| it != *host)

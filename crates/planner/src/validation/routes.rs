@@ -25,12 +25,12 @@ pub fn check_route(input: &PlanInput, route: &Route) -> Result<(), PlanViolation
         return Err(PlanViolation::DescriptorMismatch(route.id));
     }
     for (index, node) in (0..).zip(&route.nodes).skip(1) {
-        // A dormant subscriber is new or continues a node of the old route. Its links cannot be confirmed.
+        // A dormant subscriber is new, resumes, or continues a node of the old route. Its links cannot be confirmed.
         let is_dormant = route.is_dormant(index);
         let is_available = if is_dormant {
             input.is_joined(node.host)
                 && (!node.subscriber
-                    || input.is_new_subscription(route.stream.track, node.host)
+                    || input.may_start_dormant(route.stream.track, node.host)
                     || old_route.is_some_and(|old| old.find_index(node.host).is_some()))
         } else {
             is_host_up(input, node.host)

@@ -227,3 +227,15 @@ fn a_subscription_that_is_saved_while_one_of_its_hosts_is_suspect_gets_a_dormant
         assert!(!compute_host_loads(&session.plan).contains_key(&suspect));
     }
 }
+
+#[test]
+fn a_suspect_host_gets_its_dormant_nodes_back_when_a_peer_has_left_and_joined_again() {
+    let mut session = create_settled_session(SMALL);
+    let expected = collect_routed_subscriptions(&session);
+    suspect_host(&mut session, HostId(0));
+    let measurement = session.measurements.remove(&HostId(1)).unwrap();
+    session.settle_plan();
+    session.measurements.insert(HostId(1), measurement);
+    session.settle_plan();
+    assert_eq!(collect_routed_subscriptions(&session), expected);
+}

@@ -187,8 +187,7 @@ fn a_revoked_or_silent_host_receives_nothing_but_its_rejection_through_a_proxy()
 }
 
 #[test]
-#[should_panic(expected = "the new connection sends no snapshot")]
-fn known_issue_a_new_connection_omits_the_snapshot_for_an_added_track() {
+fn a_new_connection_also_sends_the_snapshot_for_an_added_track() {
     use crate::{MemberChange, MemberStatus, MemberUpdate};
 
     let mut replica = Replica::new(2);
@@ -215,7 +214,7 @@ fn known_issue_a_new_connection_omits_the_snapshot_for_an_added_track() {
 }
 
 #[test]
-fn a_subscriber_that_is_down_gets_the_key_of_a_publisher_that_joins_meanwhile() {
+fn a_subscriber_that_is_down_gets_the_key_and_the_addresses_of_a_publisher_that_joins_meanwhile() {
     use crate::{MemberChange, MemberStatus, MemberUpdate};
 
     let mut replica = Replica::new(3);
@@ -237,7 +236,9 @@ fn a_subscriber_that_is_down_gets_the_key_of_a_publisher_that_joins_meanwhile() 
         let DirectorMessage::Renewal(envelope) = message else { return None };
         derive_keys(0, 0, 1).renewals.open_envelope::<Renewal>(envelope)
     });
-    assert_eq!(renewal.unwrap().public_keys.get(&HostId(2)), Some(&publisher.public_key));
+    let Renewal { public_keys, peers, .. } = renewal.unwrap();
+    assert_eq!(public_keys.get(&HostId(2)), Some(&publisher.public_key));
+    assert_eq!(peers.get(&HostId(2)), Some(&replica.get_session().members[&HostId(2)].peer));
 }
 
 #[test]

@@ -79,6 +79,8 @@ pub(crate) enum Quirk {
     /// A host's restart ends its shedding, its reports end at its return, only the first occurrence
     /// of an outage has a duration, and an eviction can remove an open recording.
     ImpreciseIncidents,
+    /// A member has neither `down_at` nor `track_added_at`.
+    UntimedOutages,
 }
 
 impl RulesVersion {
@@ -107,6 +109,7 @@ impl RulesVersion {
             | AmbiguousEpochAuthor
             | UnrecordedGroupStart
             | ImpreciseIncidents
+            | UntimedOutages
             | UnlistedLostSubscribers => Self::V6,
         };
         self <= last_version
