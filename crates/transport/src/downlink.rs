@@ -8,7 +8,7 @@ use trackmesh_protocol::time::MonotonicTime;
 use crate::estimator::{Estimator, Sample, Scope, UTILIZATION};
 use crate::shared_queue::SharedQueueDetector;
 
-/// An estimate of this multiple of the subscriptions limits nothing, and is withdrawn.
+/// An estimate of this multiple of the demand limits nothing, and is withdrawn.
 const SUFFICIENT_DEMAND_FACTOR: f64 = 1.25;
 /// Until an overload has ended, its retransmissions and keyframes take this share.
 const OVERLOAD_SHARE: f64 = 0.25;
@@ -32,8 +32,12 @@ pub struct InboundPacket {
 pub struct Downlink {
     pub estimator: Estimator,
     pub shared_queue: SharedQueueDetector,
+    /// The wire bitrate of the host's subscriptions.
+    pub subscribed_bps: u64,
     /// The wire bitrate of the streams that the plan routes to this host.
     pub routed_bps: u64,
+    /// The greatest `routed_bps` since the estimate began. A relay node has no other demand.
+    peak_routed_bps: u64,
     received_bytes: u64,
     /// The received and lost bytes that were not requested padding.
     pub load_bytes: u64,
@@ -45,14 +49,21 @@ impl Downlink {
         Self {
             estimator,
             shared_queue: SharedQueueDetector::new(now),
+            subscribed_bps: 0,
             routed_bps: 0,
+            peak_routed_bps: 0,
             received_bytes: 0,
             load_bytes: 0,
         }
     }
 
-    pub fn set_demand(&mut self, subscribed_bps: u64) {
-        self.estimator.demand_bps = SUFFICIENT_DEMAND_FACTOR * subscribed_bps as f64;
+    fn update_demand(&mut self) {
+        let has_estimate = self.estimator.get_estimate_bps().is_finite();
+        let earlier_bps = if has_estimate { self.peak_routed_bps } else { 0 };
+        self.peak_routed_bps = earlier_bps.max(self.routed_bps);
+        let demand_bps =
+            if self.subscribed_bps > 0 { self.subscribed_bps } else { self.peak_routed_bps };
+        self.estimator.demand_bps = SUFFICIENT_DEMAND_FACTOR * demand_bps as f64;
     }
 
     /// Returns the measured rate. The planner leaves its own margin.
@@ -94,6 +105,7 @@ impl Downlink {
             lost_bytes,
             is_explained: packet.is_sender_overloaded,
         });
+        self.update_demand();
         self.estimator.update_estimate(now);
         if (self.estimator.demand_bps..f64::INFINITY).contains(&self.estimator.get_estimate_bps())
             && !self.estimator.was_recently_overloaded(now)

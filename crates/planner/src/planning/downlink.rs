@@ -1,10 +1,12 @@
-//! Selects the subscriptions and renditions that fit a host's measured downlink.
+//! Selects the subscriptions and renditions that fit a host's measured downlink, or that of the
+//! relay nodes through which it receives everything.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Track, TrackKind};
+use trackmesh_protocol::manifest::{HostRole, Track, TrackKind};
+use trackmesh_protocol::measurement::HostMeasurement;
 use trackmesh_protocol::route::estimate_wire_bitrate_bps;
 
 use super::draft::Rank;
@@ -19,23 +21,34 @@ const LINK_SIGNALING_BPS: u64 = 2000;
 const MIN_AUDIO_MARGIN_BPS: u64 = 12_000;
 const MIN_VIDEO_MARGIN_BPS: u64 = 30_000;
 
+/// What a slow downlink has for media, and the part of it that must stay free of video.
+#[derive(Clone, Copy, Default)]
+struct Downlink {
+    capacity_bps: u64,
+    reserve_bps: u64,
+}
+
+impl Downlink {
+    fn new(measurement: &HostMeasurement) -> Option<Self> {
+        let signaling_bps = measurement.links.len() as u64 * LINK_SIGNALING_BPS;
+        let capacity_bps = measurement.downlink_estimate_bps?.saturating_sub(signaling_bps);
+        Some(Self { capacity_bps, reserve_bps: measurement.downlink_reserve_bps })
+    }
+}
+
 /// The best permitted rendition of each subscription at a host with a slow downlink; `None` if none is.
 pub struct DownlinkLimits(BTreeMap<(TrackId, HostId), Option<u8>>);
 
 impl DownlinkLimits {
     pub fn new(input: &PlanInput, targets: &Targets) -> Self {
         let mut limits = Self(BTreeMap::new());
+        let relayed_downlinks = divide_relay_downlinks(input);
         for (host, measurement) in input.measurements {
-            if let Some(estimate_bps) = measurement.downlink_estimate_bps {
-                let signaling_bps = measurement.links.len() as u64 * LINK_SIGNALING_BPS;
-                let capacity_bps = estimate_bps.saturating_sub(signaling_bps);
-                limits.add_host(
-                    input,
-                    targets,
-                    *host,
-                    capacity_bps,
-                    measurement.downlink_reserve_bps,
-                );
+            let downlinks = [Downlink::new(measurement), relayed_downlinks.get(host).copied()];
+            let slowest = (downlinks.into_iter().flatten())
+                .min_by_key(|it| it.capacity_bps.saturating_sub(it.reserve_bps));
+            if let Some(Downlink { capacity_bps, reserve_bps }) = slowest {
+                limits.add_host(input, targets, *host, capacity_bps, reserve_bps);
             }
         }
         limits
@@ -89,6 +102,34 @@ impl DownlinkLimits {
             self.0.insert((id, host), Some(rendition));
         }
     }
+}
+
+/// Divides the slow downlinks of relay nodes equally among the subscribers that reach no other host.
+fn divide_relay_downlinks(input: &PlanInput) -> BTreeMap<HostId, Downlink> {
+    let slow_relays = BTreeMap::from_iter(input.measurements.iter().filter_map(|(id, report)| {
+        let downlink = Downlink::new(report)?;
+        (input.manifest.hosts.get(id)?.role == HostRole::Relay).then_some((*id, downlink))
+    }));
+    let mut dependents = BTreeMap::<HostId, Vec<HostId>>::new();
+    for (host, measurement) in input.measurements.iter().filter(|_| !slow_relays.is_empty()) {
+        let iter_peers = || measurement.links.iter().filter(|(_, link)| link.reachable);
+        if iter_peers().all(|(peer, _)| slow_relays.contains_key(peer))
+            && input.manifest.tracks.values().any(|track| track.subscriptions.contains_key(host))
+        {
+            iter_peers().for_each(|(peer, _)| dependents.entry(*peer).or_default().push(*host));
+        }
+    }
+    let mut shares = BTreeMap::<HostId, Downlink>::new();
+    for (relay, hosts) in dependents {
+        for host in &hosts {
+            let share = shares.entry(*host).or_default();
+            share.capacity_bps = (share.capacity_bps)
+                .saturating_add(slow_relays[&relay].capacity_bps / hosts.len() as u64);
+            share.reserve_bps = (share.reserve_bps)
+                .saturating_add(slow_relays[&relay].reserve_bps / hosts.len() as u64);
+        }
+    }
+    shares
 }
 
 /// Lists the active tracks to which `host` subscribes. Within a rank, running ones come first.

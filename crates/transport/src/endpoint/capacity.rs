@@ -109,7 +109,7 @@ impl Endpoint {
 
     /// Sets the IP rate of all the host's subscriptions. A downlink well above it is not probed.
     pub fn set_downlink_demand(&mut self, demand_bps: u64) {
-        self.context.downlink.set_demand(demand_bps);
+        self.context.downlink.subscribed_bps = demand_bps;
     }
 
     /// Sets the IP rate of the streams that the plan routes to the host. If their encoders send much

@@ -114,10 +114,9 @@ fn queue_of_a_broadcast_does_not_read_as_jitter() {
 }
 
 #[test]
-#[should_panic(expected = "a running subscription froze")]
-fn known_issue_slow_downlink_of_a_relay_node_sheds_nothing() {
+fn slow_downlink_of_a_relay_node_sheds_what_does_not_fit_until_it_ends() {
     let text = r#"
-        duration = "10s"
+        duration = "18s"
         criteria.exclude_shed = true
         faults = [{ at = "1s", duration = "9s", kind.downlink = "4M", victim.host = "relay" }]
         [[sessions]]
@@ -126,6 +125,12 @@ fn known_issue_slow_downlink_of_a_relay_node_sheds_nothing() {
         tracks."bob/camera" = { kind = "video", bitrate = "3M" }
         subscriptions.guest = ["alice/camera", "bob/camera"]
         "#;
-    let metrics = check_workload(&expand_text(text, 1)).metrics;
-    assert!(metrics.on_time_share.video > Some(0.7), "a running subscription froze: {metrics:?}");
+    assert_failure_rates(&["4M"], 4, |_, seed| {
+        let metrics = check_workload(&expand_text(text, seed)).metrics;
+        ensure!(metrics.on_time_share.video > Some(0.9), "a running subscription froze");
+        // One of the two tracks is shed for the 9 s of the fault, and both for up to 4 s more.
+        let served_share = metrics.expected_video_share;
+        ensure!(served_share > Some(0.52), "served_share={served_share:?}");
+        Ok(())
+    });
 }
