@@ -200,8 +200,12 @@ impl Estimator {
 
     /// Replaces the estimate by a value that no sample gave.
     pub fn set_estimate(&mut self, estimate_bps: f64) {
+        // An estimate that had already fallen must still return to the rest of the earlier rate.
+        if estimate_bps < self.estimate_bps {
+            let fallen_bps = (self.highest_bps - self.estimate_bps).max(0.0);
+            self.highest_bps = self.highest_bps.min(estimate_bps + fallen_bps);
+        }
         self.estimate_bps = estimate_bps.min(self.limit_bps);
-        self.highest_bps = self.highest_bps.min(estimate_bps);
         self.earlier_cross_bps = self.earlier_cross_bps.max(self.cross_traffic.usual_bps);
         self.ceiling_bps = self.ceiling_bps.map(|bps| bps.min(estimate_bps / UTILIZATION));
     }

@@ -75,6 +75,25 @@ fn the_loss_of_one_receiver_leaves_the_uplink_estimate_of_its_sender() {
     });
 }
 
+/// TCP catches up after a dip, which the interface counters show as new traffic.
+#[test]
+fn other_traffic_after_a_dip_does_not_erase_the_earlier_capacity() {
+    assert_failure_rates(&[3_000_000], 4, |&lan_bps, seed| {
+        let mut publisher =
+            Publisher::new(create_unlimited_network(4, seed, 20_000_000), 2, 500_000);
+        let initial_bps = publisher.run_for(3000);
+        publisher.network.nodes[0].capacity_bps = 800_000;
+        publisher.run_for(2000);
+        publisher.network.nodes[0].capacity_bps = 5_000_000;
+        publisher.run_for(6000);
+        publisher.lan_bps = lan_bps;
+        publisher.run_for(1500);
+        let peak_bps = publisher.network.nodes[0].endpoint.get_peak_uplink_bps();
+        ensure!(peak_bps > initial_bps / 2, "initial_bps={initial_bps} peak_bps={peak_bps}");
+        Ok(())
+    });
+}
+
 #[test]
 fn estimate_recovers_after_a_short_lan_transfer() {
     assert_failure_rates(&[40_000_000], 4, |&lan_bps, seed| {
