@@ -11,6 +11,9 @@ were then on time (3 seeds). An independent tester (a model) found two regressio
 - A relay node's `demand_bps` is 0, so it withdrew its estimate after each shedding. Video flapped, and stayed shed for 30 s after the downlink had recovered, instead of 0.4 s.
 - It was charged for every lower rendition, so a load that fitted stayed downgraded.
 
-**Not tried:** Giving a relay node a demand, and charging it only for the renditions that its children can take.
+**Fix:** A host without subscriptions takes the most that was routed to it as its demand, so it keeps the estimate until probes pass that. The planner divides a relay node's downlink equally
+among the subscribers that reach only slow relay nodes, and applies each share as if it were their own downlink.
 
-**Test:** `known_issue_slow_downlink_of_a_relay_node_sheds_nothing`.
+**Limits:** Equal shares shed more than necessary if several subscribers take the same tracks. Plans do not move other streams off that relay node; it pauses what does not fit.
+
+**Test:** `slow_downlink_of_a_relay_node_sheds_what_does_not_fit_until_it_ends`.
