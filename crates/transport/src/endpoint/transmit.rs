@@ -32,13 +32,14 @@ pub(super) enum SendReason {
 }
 
 impl Endpoint {
-    /// Sends the `Video` messages that are queued now after newer ones, if they have not expired by then.
-    pub fn defer_queued_video(&mut self) {
+    /// Sends the queued `Video` messages whose body matches `predicate` after newer ones, if they have
+    /// not expired by then.
+    pub fn defer_queued_video(&mut self, predicate: impl Fn(&[u8]) -> bool) {
         for index in 0..self.links.len() {
             if let Some(connection) =
                 self.links[index].as_mut().and_then(|link| link.connection.as_mut())
             {
-                connection.queue.defer_video(|_| true);
+                connection.queue.defer_video(&predicate);
                 self.reschedule_link(index);
             }
         }
