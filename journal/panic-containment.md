@@ -17,7 +17,7 @@ A guard surrounds only work whose state is discarded: a planner run, a dry run, 
 ## Commands
 
 The leader applies each command to a copy of its state before it appends the entry, and refuses one that panics. The copy shares its memory with the state.
-That doubles the leader's cost of applying. In the development build, for a session of 40 hosts and 800 subscriptions:
+That doubles the cost of applying for a busy leader; an idle one [keeps the result](leader-cost.md#the-trial-of-a-command). In the development build, for a session of 40 hosts and 800 subscriptions:
 
 | Command | Trial |
 |---|--:|

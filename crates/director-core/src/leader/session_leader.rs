@@ -33,6 +33,9 @@ const EVALUATION_DELAY: Duration = Duration::from_millis(5);
 /// While any host reports, hosts are evaluated this often, to notice stale measurements and to
 /// repeat a lost proposal.
 const EVALUATION_INTERVAL: Duration = Duration::from_secs(1);
+/// With fewer hosts, a run is cheap and one estimate often moves routes, so each is planned at once.
+/// See `journal/leader-cost.md`.
+const MIN_LARGE_HOST_COUNT: usize = 16;
 
 pub(super) struct SessionLeader {
     session: Arc<Session>,
@@ -256,7 +259,8 @@ impl SessionLeader {
         let link_gained_cause = self.select_release_cause(PlanCause::CostChanged);
         // A session without routes may be a connection test, whose runs only save the estimates.
         let needs_estimates = link_gained_cause == PlanCause::CapacityReleased
-            || self.session.plan.streams.is_empty();
+            || self.session.plan.streams.is_empty()
+            || self.hosts.len() < MIN_LARGE_HOST_COUNT;
         let get_load_bps = || {
             let loads = self.loads.get_or_init(|| compute_host_loads(&self.session.plan));
             loads.get(&id).map_or(0, |load| load.planned_bps + load.reserve_bps)

@@ -189,6 +189,15 @@ fn list_planned_sessions(uplink_bps: u64, delay_ms: u64) -> [SessionId; 2] {
     [(); 2].map(|()| cluster.poll_plan_job().unwrap().session.id)
 }
 
+fn create_cluster_with_one_subscriber(host_count: u32) -> Cluster {
+    let mut cluster = Cluster::new(host_count);
+    let unsubscribe =
+        |index| json!({"op": "unsubscribe", "host": format!("h{index}"), "track": "h0/video"});
+    cluster.replica.change_manifest((2..host_count).map(unsubscribe).collect());
+    cluster.advance_ms(5000);
+    cluster
+}
+
 fn get_load_bps(cluster: &Cluster, index: u32) -> u64 {
     let loads = trackmesh_planner::compute_host_loads(&cluster.replica.get_session().plan);
     loads[&HostId(index)].planned_bps + loads[&HostId(index)].reserve_bps
@@ -205,11 +214,12 @@ fn report_measured_uplink(cluster: &mut Cluster, index: u32, uplink_bps: u64) ->
 }
 
 #[test]
-fn estimates_that_carry_their_load_share_a_run_and_small_changes_start_none() {
-    for (step_bps, expected_count) in [(2_000, 0), (50_000, 1)] {
-        let mut cluster = Cluster::new(4);
+fn estimates_that_carry_their_load_share_a_run_or_start_none_in_a_large_session() {
+    for (host_count, step_bps, expected_count) in [(16, 2_000, 0), (16, 50_000, 1), (15, 2_000, 20)]
+    {
+        let mut cluster = create_cluster_with_one_subscriber(host_count);
         let run_count = cluster.planner_run_count;
-        for step in 1..=100 {
+        for step in 1..=20 {
             report_measured_uplink(&mut cluster, step % 4, 10_000_000 + u64::from(step) * step_bps);
         }
         cluster.advance_ms(10_000);
@@ -219,7 +229,7 @@ fn estimates_that_carry_their_load_share_a_run_and_small_changes_start_none() {
 
 #[test]
 fn an_estimate_is_planned_at_once_if_its_budget_is_exceeded_or_a_subscription_is_degraded() {
-    let mut cluster = Cluster::new(2);
+    let mut cluster = create_cluster_with_one_subscriber(16);
     let load_bps = get_load_bps(&cluster, 0);
     // The budget equals the load near 105%. The second and the last step are below 4%.
     let steps = [(107, false, 1), (103, true, 0), (50, true, 0), (103, true, 0), (107, true, 1)];
@@ -234,8 +244,7 @@ fn an_estimate_is_planned_at_once_if_its_budget_is_exceeded_or_a_subscription_is
 #[test]
 fn only_an_estimate_below_the_planned_load_is_planned_before_a_change() {
     assert_eq!(list_planned_sessions(10_000, 1), [SESSION_ID, SessionId(1)]);
-    let uplink_bps = get_load_bps(&Cluster::new(3), 0) + 1;
-    assert_eq!(list_planned_sessions(uplink_bps, 1), [SessionId(1), SESSION_ID]);
+    assert_eq!(list_planned_sessions(9_000_000, 1), [SessionId(1), SESSION_ID]);
 }
 
 #[test]
