@@ -22,3 +22,26 @@ Seeds 3400250 and 7000095 are fixed: `publisher-refuses-orphan.md`.
 **In 0.3.0,** `backlog-after-short-outage`, both `only-supplier-is-full`, `proxy-of-all-peers` and `unprotected-in-director-outage-31001677` pass on their own seeds and on seeds 1 to 30.
 Which change ended them was not traced, so the causes may remain. `slow-director-link-2006007` and `unprotected-in-director-outage-7000459` pass on their own seeds, and fail
 on one of those 30: seed 20 with a freeze of 520 ms, and seed 26 with one of 3.7 s.
+
+## After 0.3.0
+
+Each row has other seeds than the one before, unless stated, and includes all other changes of its time.
+
+| Build | Schedules | Failures |
+|---|---|---|
+| Before [standing queues](../standing-queues.md) were deferred | 3,000 from 81000001 | 8 |
+| With that, and a budget for segments | The same | 6 |
+| With smaller edit pages and the other fixes of uplinks | 2,000 from 83000001 | 2 |
+
+On the last build, 3 of 18 earlier failures remain. Six of those that pass were freezes of 550 to 650 ms, about 1 s after the directors had returned. These causes are open:
+
+| Seeds | Cause | What stands in the way |
+|---|---|---|
+| 53700364, 53705757, 81002736, 83001609 | At a demand of 1.2 and without directors, a publisher's link to a child fails, and the route's only other member declines for lack of uplink | A copy would freeze another subscription. P3 requires spare uplink here, and the checker does not |
+| 53705227, 53707983 | The plan reports a private host's subscription as `unprotected`, and its only relay node fails without directors | Only members of a route can supply it. P3 excludes the case, and the checker does not |
+| 82001018 | A publisher with 2,293 edits returns behind a proxy, and applies no version for 2.7 s | Probably its snapshot, on the proxy's spare uplink. Not traced further |
+| 83000491 | A new process pauses for 4.5 s between its connection and its `Hello`. The replica subtracts its age from the time of the connection, so it looks older than a predecessor that started 2 s earlier, and exits | Stating the age at the start of the attempt would make an older process with a slow connection look newer |
+| 53709778 | After a restore, a link drops media, so a child of the publisher gets no segment of the new incarnation | It has no backup that would advertise the stream, and waits 2.3 s for a plan |
+
+`cut-beside-slow-uplinks` fails on 9 of 20 seeds, before and after. In five, the subscription was staged when the directors failed, and in four its route
+had no third member. P3 and P5 exclude both, but the scenario lacks the `recovery` criteria with which the checker does.
