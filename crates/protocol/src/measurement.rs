@@ -55,6 +55,9 @@ pub struct HostMeasurement {
     /// The share of the picture that lasting `crop` edits leave.
     #[serde(default)]
     pub crop_percents: Vec<(TrackId, u8)>,
+    /// Whether the host's process has recently stalled. That moves load but sheds none.
+    #[serde(default)]
+    pub is_stalling: bool,
 }
 
 impl HostMeasurement {

@@ -25,6 +25,10 @@ const INITIAL_REPORT_PERIOD: Duration = Duration::from_millis(600);
 /// Returns how long a link outage must have lasted to count as a vote against `subject`, if that is
 /// up. A status change cannot have caused a failure whose first outage precedes it.
 fn get_min_outage(now: MonotonicTime, hosts: &HostTrackers, subject: HostId) -> Duration {
+    // Its next stall is likelier than its failure, and the plan avoids it as a relay.
+    if hosts[&subject].measurement.as_ref().is_some_and(|measurement| measurement.is_stalling) {
+        return MIN_DAMPED_OUTAGE;
+    }
     let changes = hosts.values().filter(|host| {
         host.status_since > host.tracked_since && now < host.status_since + DAMPING_PERIOD
     });

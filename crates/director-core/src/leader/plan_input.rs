@@ -269,6 +269,9 @@ pub(super) fn find_quality_change(
     needs_estimates: bool,
     get_load_bps: impl FnOnce() -> u64,
 ) -> Option<PlanCause> {
+    if current.is_stalling && !planned.is_stalling {
+        return Some(PlanCause::CapacityExceeded);
+    }
     let mut capacities = std::iter::zip(planned.get_capacities_bps(), current.get_capacities_bps());
     let has_large_change = (capacities.clone())
         .any(|(old, new)| old.abs_diff(new) > old / 100 * CAPACITY_CHANGE_PERCENT);
@@ -293,5 +296,8 @@ pub(super) fn find_quality_change(
                 || old.loss_permille.abs_diff(new.loss_permille) > LOSS_CHANGE_PERMILLE
         })
     };
-    (has_large_change || current.links.iter().any(has_changed)).then_some(PlanCause::CostChanged)
+    (has_large_change
+        || planned.is_stalling != current.is_stalling
+        || current.links.iter().any(has_changed))
+    .then_some(PlanCause::CostChanged)
 }

@@ -16,6 +16,10 @@ const LINK_CHANGE_DELAY: Duration = Duration::from_millis(40);
 const ESTIMATE_CHANGE_DIVISOR: u64 = 25;
 /// A greater change of the clock's lead is reported at once, because edit offsets depend on it.
 const CLOCK_LEAD_CHANGE_US: u64 = 20_000;
+/// A host is stalling once stalls have cost this share of its uplink, and for this long afterwards.
+/// The time spans the quiet periods of a busy machine, because each change moves routes.
+const MIN_STALL_SHARE: f64 = 0.05;
+const STALL_HOLD_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) struct Reporter {
     next_review_at: MonotonicTime,
@@ -25,6 +29,7 @@ pub(crate) struct Reporter {
     report_count: u64,
     last_sent_ip_bytes: u64,
     estimates_bps: [u64; 4],
+    stalling_until: MonotonicTime,
     pub cpu_capacity: CpuCapacity,
 }
 
@@ -37,6 +42,7 @@ impl Reporter {
             report_count: 0,
             last_sent_ip_bytes: 0,
             estimates_bps: [0; 4],
+            stalling_until: now,
             cpu_capacity: CpuCapacity::new(now),
         }
     }
@@ -67,8 +73,13 @@ impl Reporter {
         now: MonotonicTime,
         mut measurement: HostMeasurement,
         sent_ip_bytes: u64,
+        stall_share: f64,
     ) -> Option<HostMeasurement> {
         self.next_review_at = now + REVIEW_INTERVAL;
+        if stall_share > MIN_STALL_SHARE {
+            self.stalling_until = now + STALL_HOLD_DURATION;
+        }
+        measurement.is_stalling = now < self.stalling_until;
         if let Some(capacity_bps) = self.cpu_capacity.update_capacity(now, sent_ip_bytes) {
             measurement.uplink_estimate_bps = measurement.uplink_estimate_bps.min(capacity_bps);
             measurement.unconfirmed_uplink_bps.take_if(|uplink_bps| *uplink_bps >= capacity_bps);
@@ -105,6 +116,7 @@ fn has_changed(last: &HostMeasurement, current: &HostMeasurement) -> bool {
         || last.clock_lead_us.abs_diff(current.clock_lead_us) > CLOCK_LEAD_CHANGE_US
         || last.stage_errors.len() != current.stage_errors.len()
         || last.raised_bitrates_bps != current.raised_bitrates_bps
+        || last.is_stalling != current.is_stalling
         || last.crop_percents != current.crop_percents
         || last.tracks_over_bitrate != current.tracks_over_bitrate
 }

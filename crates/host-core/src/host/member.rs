@@ -369,9 +369,12 @@ impl Member {
     fn send_reports(&mut self, outputs: &mut Outputs, now: MonotonicTime) {
         self.encoder_monitor.retain_streams(&self.manifest, self.host);
         let sent_ip_bytes = self.endpoint.counters().sent_ip_bytes;
-        if let Some(measurement) =
-            self.reporter.review_measurement(now, self.take_measurement(now), sent_ip_bytes)
-        {
+        if let Some(measurement) = self.reporter.review_measurement(
+            now,
+            self.take_measurement(now),
+            sent_ip_bytes,
+            self.endpoint.compute_stall_share(),
+        ) {
             outputs.director.send_report(HostReport::Measurement(measurement));
             self.reported_route_id = None;
             self.report_fences(outputs);

@@ -22,6 +22,22 @@ fn get_encoder_state(network: &Network) -> Option<&EncoderState> {
 }
 
 #[test]
+fn a_host_reports_that_it_stalls_until_7_s_later() {
+    let mut network = Network::new(2);
+    network.set_route(&[(1, 0, None)]);
+    network.publish_frames(10);
+    for (stall_ms, elapsed_ms, expected) in
+        [(80, 3000, false), (200, 300, true), (0, 6000, true), (0, 1300, false)]
+    {
+        network.now += std::time::Duration::from_millis(stall_ms);
+        network.advance_time(1);
+        network.publish_frames(elapsed_ms / 33);
+        let is_stalling = get_last_measurement(&network).is_stalling;
+        assert_eq!(is_stalling, expected, "stall_ms={stall_ms}, elapsed_ms={elapsed_ms}");
+    }
+}
+
+#[test]
 fn the_start_and_the_stop_of_an_encoder_are_reported_at_the_next_review() {
     let mut network = Network::new(1);
     network.advance_time(300);

@@ -25,6 +25,10 @@ const QUEUE_WEIGHT: f32 = 20.0;
 const KEYFRAME_INTERVAL_MS: f32 = 2000.0;
 /// The share of the load that keeps arriving while a burst drains.
 const DELTA_FRAME_SHARE: f32 = 0.87;
+/// What a stalling host adds to the latency of a stream that it relays: a stall and its backlog.
+const STALL_DELAY_MS: f32 = 200.0;
+/// Consecutive stalls leave an uplink this share of one delivery deadline.
+const STALLING_CAPACITY_SHARE: f32 = 0.25;
 
 impl Draft<'_> {
     /// Returns what the uplink of `host` adds to the latency of each of its children in `stream`, if
@@ -32,11 +36,16 @@ impl Draft<'_> {
     pub fn compute_wait_ms(&self, stream: &Stream, host: HostIndex, added_count: i64) -> f32 {
         let child_count = stream.usage.count_children(host) + added_count;
         let weighted_kilobits = (child_count - 1) * child_count * stream.usage.burst_kilobits;
+        let is_stalling_relay =
+            self.network.hosts[host].is_stalling && stream.usage.publisher != Some(host);
         BURST_WEIGHT_PER_SIBLING * weighted_kilobits as f32 * self.compute_ms_per_kilobit(host)
+            + f32::from(is_stalling_relay) * STALL_DELAY_MS
     }
 
     pub fn compute_ms_per_kilobit(&self, host: HostIndex) -> f32 {
-        1e6 / self.network.hosts[host].ceiling_bps.max(1) as f32
+        let host = &self.network.hosts[host];
+        let share = if host.is_stalling { STALLING_CAPACITY_SHARE } else { 1.0 };
+        1e6 / (host.ceiling_bps.max(1) as f32 * share)
     }
 
     /// Returns the change in the cost of the uplink of `host` if it had `added_count` more children

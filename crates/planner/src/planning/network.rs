@@ -40,6 +40,7 @@ pub struct HostCapacity {
     pub is_leaf_only: bool,
     /// Whether the uplink estimate is below the limit.
     pub is_congested: bool,
+    pub is_stalling: bool,
     /// Load is added only up to this bitrate.
     pub budget_bps: i64,
     /// Load is removed only above this bitrate.
@@ -73,6 +74,7 @@ impl HostCapacity {
             is_indispensable: false,
             is_leaf_only: host.role == HostRole::Monitor || (!is_relay && measurement.is_tunneled),
             is_congested: is_congested(measurement),
+            is_stalling: measurement.is_stalling,
             budget_bps,
             ceiling_bps,
             lease_limit_bps: ceiling_bps

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 use trackmesh_protocol::ids::{HostId, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Rendition, Track};
+use trackmesh_protocol::manifest::{Rendition, Track, TrackKind};
 use trackmesh_protocol::plan::{DegradationCause, DegradationState, PlanDelta};
 use trackmesh_protocol::route::{Route, RouteNode};
 
@@ -28,6 +28,25 @@ fn measurement_noise_moves_few_edges() {
         moved_count += session.count_moved_edges(&parents);
     }
     assert!(moved_count <= 20, "moved_count={moved_count}");
+}
+
+#[test]
+fn stalling_hosts_lose_their_video_relaying_and_no_subscription() {
+    let mut session = create_settled_session(REFERENCE);
+    let count_relayed_copies = |session: &Session| {
+        let parents = session.collect_parents();
+        let is_relayed = |((stream, _), parent): &(&(StreamId, HostId), &HostId)| {
+            let track = &session.manifest.tracks[&stream.track];
+            parent.0 < 4 && track.publisher != **parent && track.kind == TrackKind::Video
+        };
+        parents.iter().filter(is_relayed).count()
+    };
+    let initial_count = count_relayed_copies(&session);
+    (0..4).for_each(|host| session.get_measurement_mut(HostId(host)).is_stalling = true);
+    session.settle_plan();
+    let count = count_relayed_copies(&session);
+    assert!(count * 5 < initial_count, "count={count}, initial_count={initial_count}");
+    assert_eq!(session.plan.degradations, []);
 }
 
 #[test]

@@ -36,6 +36,18 @@ fn after_a_status_change_only_a_longer_outage_takes_a_host_down() {
 }
 
 #[test]
+fn only_a_longer_outage_takes_a_stalling_host_down() {
+    let mut cluster = Cluster::new(8);
+    cluster.get_host(2).is_stalling = true;
+    cluster.advance_ms(4000);
+    cluster.get_host(2).partition = None;
+    cluster.advance_ms(250);
+    assert!(cluster.list_hosts(Down).is_empty());
+    cluster.advance_ms(100);
+    assert_eq!(cluster.list_hosts(Down), [2]);
+}
+
+#[test]
 fn a_verdict_does_not_delay_that_on_a_host_that_failed_with_the_first() {
     let mut cluster = Cluster::new(8);
     cluster.crash_host(1);

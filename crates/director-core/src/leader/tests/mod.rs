@@ -33,6 +33,7 @@ struct ScriptedHost {
     /// A host that reports one relays only its own subscriptions.
     downlink_estimate_bps: Option<u64>,
     is_tunneled: bool,
+    is_stalling: bool,
     /// Hosts reach each other if they are in the same partition.
     partition: Option<u8>,
     /// Peers that this host does not reach in any partition.
@@ -96,6 +97,7 @@ impl ScriptedHost {
             unconfirmed_uplink_bps: self.unconfirmed_uplink_bps,
             downlink_estimate_bps: self.downlink_estimate_bps,
             is_tunneled: self.is_tunneled,
+            is_stalling: self.is_stalling,
             links: self.links.clone(),
             ..HostMeasurement::default()
         });
@@ -157,6 +159,7 @@ impl Cluster {
             unconfirmed_uplink_bps: None,
             downlink_estimate_bps: None,
             is_tunneled: false,
+            is_stalling: false,
             partition: Some(0),
             blocked_peers: Vec::new(),
             round_trip_us: 30_000,
