@@ -30,6 +30,8 @@ const MAX_BYPASS_DURATION: Duration = Duration::from_millis(1200);
 const BYPASS_PERIOD: Duration = Duration::from_secs(2);
 /// Stalls cluster, so the share of one deadline that they take reaches this multiple of their mean.
 const STALL_PEAK_FACTOR: f64 = 2.0;
+/// Adaptive streams free this share of that reserve. All of it would cost much quality for little.
+const ADAPTIVE_RESERVE_PERCENT: u64 = 75;
 
 /// What happens to a copy that does not fit.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -256,7 +258,7 @@ pub(super) fn find_copies_over_budget(
     let mut budget = UplinkBudget::new(estimate_bps / 100 * percent);
     let stall_share = links.endpoint.compute_stall_share() * STALL_PEAK_FACTOR;
     let reserve_bps = (budget.remaining_bps as f64 * stall_share) as u64;
-    let mut restrictions = BTreeMap::new();
+    let (mut restrictions, mut yielding_bps) = (BTreeMap::new(), 0);
     for candidate in candidates {
         let is_refused = match candidate.tier {
             // The trial would take the capacity that this host has freed for a starved one.
@@ -269,7 +271,9 @@ pub(super) fn find_copies_over_budget(
                 && budget.fits_reduced_copy(candidate.bitrate_bps));
         let restriction = if fits && !is_refused {
             budget.add_copy(candidate.bitrate_bps, candidate.is_adaptive);
-            select_reserve_restriction(&candidate).filter(|_| budget.remaining_bps < reserve_bps)
+            select_reserve_restriction(&candidate)
+                .filter(|_| budget.remaining_bps < reserve_bps)
+                .inspect(|_| yielding_bps += candidate.bitrate_bps)
         } else if candidate.tier == Tier::Released {
             Some(Restriction::Suspended)
         } else if candidate.precedence == Precedence::BypassedChild {
@@ -282,6 +286,9 @@ pub(super) fn find_copies_over_budget(
         };
         restrictions.extend(restriction.map(|value| ((candidate.stream, candidate.host), value)));
     }
+    budget.reserve_capacity(
+        (reserve_bps * ADAPTIVE_RESERVE_PERCENT / 100).saturating_sub(yielding_bps),
+    );
     (restrictions, budget)
 }
 

@@ -33,6 +33,14 @@ impl UplinkBudget {
         self.remaining_bps = self.remaining_bps.saturating_sub(bitrate_bps);
     }
 
+    /// Keeps `reserve_bps` free, as far as lower bitrates of the adaptive streams can.
+    pub fn reserve_capacity(&mut self, reserve_bps: u64) {
+        self.add_copy(
+            reserve_bps.min(self.remaining_bps + self.adaptive_bps - self.deficit_bps),
+            false,
+        );
+    }
+
     /// Returns whether a further copy of an adaptive stream fits at `MIN_BITRATE_PERCENT` or more.
     pub fn fits_reduced_copy(mut self, bitrate_bps: u64) -> bool {
         self.add_copy(bitrate_bps, true);
