@@ -36,6 +36,27 @@ fn a_silent_relay_costs_no_frame_and_grandchildren_stay() {
     assert_eq!(media.list_senders(5), [3]);
 }
 
+#[test]
+fn a_backup_repairs_a_hole_although_its_link_had_a_queue_2_s_ago() {
+    let mut network = Network::new(3);
+    network.set_route(&[(1, 0, None), (2, 1, Some(0))]);
+    let link_delay = network.link_delay;
+    for index in 0..120 {
+        let queue_delay_ms = if (30..45).contains(&index) { 40 } else { 0 };
+        network.link_delay = link_delay + Duration::from_millis(queue_delay_ms);
+        if index == 90 {
+            // Full datagrams are probes, whose loss would end the link.
+            network.drop_rule = Box::new(|source, destination, length| {
+                (source, destination) == (1, 2) && (400..1200).contains(&length)
+            });
+        }
+        let payload_bytes = if index == 100 { 400 } else { 10 };
+        network.publish_frame(None, index == 0, &vec![0; payload_bytes]).unwrap();
+        network.advance_time(33);
+    }
+    assert!(network.get_sequences(2).contains(&100));
+}
+
 /// Host 2's own probe and request would deliver the first frame after 160 ms.
 #[test]
 fn a_backup_checks_the_parent_in_a_new_route() {
