@@ -33,7 +33,7 @@ Each row has other seeds than the one before, unless stated, and includes all ot
 | With that, and a budget for segments | The same | 6 |
 | With smaller edit pages and the other fixes of uplinks | 2,000 from 83000001 | 2 |
 
-On the last build, 3 of 18 earlier failures remain. Six of those that pass were freezes of 550 to 650 ms, about 1 s after the directors had returned. These causes are open:
+On the last build, 3 of 18 earlier failures remain. Four of those that pass were traced as freezes of 550 to 650 ms, about 1 s after the directors had returned. These causes are open:
 
 | Seeds | Cause | What stands in the way |
 |---|---|---|
