@@ -10,7 +10,7 @@
   In the test's model, a bottleneck with 50% of random loss kept video shed for 5.2 instead of 4.3 s after its end.
 - **Open.** The bucket still passes the probes, so each increase costs about a second of video. The first detection can take over 5 s. A milder overload, with under half of
   the packets lost, still depends on probes for loss, and in the model can last for 20 s or more.
-- **Tests:** `increase_that_a_token_bucket_caused_is_reverted_without_a_probe`, `tracks_stay_within_a_policer_with_a_large_token_bucket`, which still fails on 15 of 80 seeds.
+- **Tests:** `increase_that_a_token_bucket_caused_is_reverted_without_a_probe`, `known_issue_a_token_bucket_passes_the_probes_of_a_policed_downlink`, in which 15 of 80 seeds fail.
 
 | Failed attempt | Result |
 |---|---|

@@ -163,7 +163,10 @@ impl Estimator {
             (true, true) => OVERLOAD_MEMORY,
             (true, false) => MAX_PROBE_INTERVAL / 2,
         };
-        interval.clamp(min_interval, MAX_PROBE_INTERVAL)
+        // Behind a suspected token bucket, only every second probe can find a slight increase, and
+        // that one is long.
+        let divisor = if self.bucket.is_suspected() { 3 } else { 1 };
+        interval.max(min_interval).min(MAX_PROBE_INTERVAL / divisor)
     }
 
     /// Returns the estimate as a share of a measured rate.

@@ -26,6 +26,25 @@ fn estimate_recovers_after_two_slight_dips() {
 }
 
 #[test]
+fn estimate_recovers_within_20_s_after_a_short_and_a_long_slight_dip() {
+    assert_failure_rates(&[6_300_000], 8, |&dip_bps, seed| {
+        let mut publisher =
+            Publisher::new(create_unlimited_network(4, seed, 8_000_000), 2, 3_000_000);
+        let initial_bps = publisher.run_for(5000);
+        publisher.run_dip(dip_bps, 4000);
+        publisher.run_for(5000);
+        // The probes have reached their longest interval, and the seed shifts their phase.
+        publisher.run_dip(dip_bps, 30_000 + 3500 * (seed % 8) as i64);
+        let final_bps = publisher.run_for(20_000);
+        ensure!(
+            final_bps > initial_bps * 9 / 10,
+            "initial_bps={initial_bps} final_bps={final_bps}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn a_stalling_uplink_beside_a_broadcast_recovers_from_a_dip() {
     assert_failure_rates(&[200_000], 6, |&stall_us, seed| {
         let mut network = create_unlimited_network(4, seed, 25_000_000);
