@@ -32,7 +32,10 @@ impl Draft<'_> {
     /// their routes at different times. The retirement starts the run for the next track.
     pub fn upgrade_track_jointly(&mut self) {
         let must_wait = self.has_transition() || self.has_staged_node();
-        if must_wait && self.is_overloaded {
+        let may_be_prepared = !self.is_overloaded
+            && self.has_capacity_shortfall()
+            && self.input.plan.manifest_version == self.input.manifest.version;
+        if must_wait && !may_be_prepared {
             return;
         }
         let upgrades = self.list_joint_upgrades();
@@ -55,7 +58,7 @@ impl Draft<'_> {
     /// and the best rendition first. Oversized renditions end with them, or else by themselves.
     fn list_joint_upgrades(&self) -> Vec<Vec<Switch>> {
         let mut requests = self.collect_served_requests(Ordering::Greater);
-        if requests.is_empty() {
+        if requests.is_empty() && !self.has_capacity_shortfall() {
             return Vec::new();
         }
         requests.extend(self.collect_served_requests(Ordering::Less));
@@ -129,7 +132,8 @@ impl Draft<'_> {
             |draft: &mut Self, stream, node| draft.insert_leaf(stream, node, Guarantee::Protected);
         // The publisher's streams share its reserve only if their first children differ.
         let first_children = std::iter::once(None).chain((0..MAX_FIRST_CHILD_COUNT).map(Some));
-        let may_rebuild = !self.streams[switches[0].to].may_have_own_encoder();
+        let may_rebuild =
+            !self.streams[switches[0].to].may_have_own_encoder() && !self.is_overloaded;
         self.ignores_transitions = true;
         let is_switched =
             first_children.filter(|it| it.is_none() || may_rebuild).any(|first_child| {

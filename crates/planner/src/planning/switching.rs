@@ -41,11 +41,7 @@ impl Draft<'_> {
     /// Moves each subscription that gets more than its target to that, if both fit together.
     pub fn reduce_oversized_renditions(&mut self) {
         // Otherwise full uplinks would carry oversized renditions forever.
-        let may_interrupt = !self.has_transition()
-            && self.input.plan.degradations.iter().any(|entry| {
-                matches!(entry.state, Shed | Downgraded)
-                    && matches!(entry.cause, UplinkCapacity | BackupCapacity)
-            });
+        let may_interrupt = !self.has_transition() && self.has_capacity_shortfall();
         let mut failure_counts = vec![0; self.streams.len()];
         for request in self.collect_served_requests(Ordering::Less) {
             let target = request.renditions.start;
@@ -60,6 +56,14 @@ impl Draft<'_> {
                 });
             }
         }
+    }
+
+    /// Returns whether the committed plan sheds or downgrades a subscription for lack of uplink.
+    pub fn has_capacity_shortfall(&self) -> bool {
+        self.input.plan.degradations.iter().any(|entry| {
+            matches!(entry.state, Shed | Downgraded)
+                && matches!(entry.cause, UplinkCapacity | BackupCapacity)
+        })
     }
 
     /// Moves the subscriptions below their targets to better renditions, in order of quality rank.

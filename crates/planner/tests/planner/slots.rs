@@ -329,3 +329,19 @@ fn a_source_that_fits_returns_after_any_dip() {
         [None, Some(2_000_000)].into_iter().for_each(|it| assert_source_returns(uplink_bps, it));
     }
 }
+
+#[test]
+fn subscribers_leave_the_source_together_once_the_stage_offers_renditions_again() {
+    let mut session = Session::new(Parameters { performer_count: 5, ..IDLE }, 0);
+    session.get_measurement_mut(HostId(0)).uplink_estimate_bps = 3_700_000;
+    (1..4).for_each(|host| draw_track(&mut session, HostId(host), CAMERAS[0], 0.3, 0));
+    report_renditions(&mut session, CAMERAS[0], &[0]);
+    session.settle_plan();
+    draw_track(&mut session, HostId(4), CAMERAS[1], 0.3, 0);
+    report_renditions(&mut session, CAMERAS[1], &[0, 2]);
+    session.settle_plan();
+    assert_eq!(session.count_degradations(Shed), 1);
+    report_renditions(&mut session, CAMERAS[0], &[0, 2]);
+    session.settle_plan();
+    assert_at_targets(&session);
+}
