@@ -6,7 +6,7 @@
 
 **Cause:** Only the console restored it.
 
-**Fix:** The command applies the console's rule to the history.
+**Fix:** The command replays the history of that subscription. My first version copied the console's rule, and a tester made it create a subscription after a host was added again or a scene had changed; the console no longer does so either. A standby that the history has evicted is still lost, unless the current scene has it.
 
 **Cost:** One more request for each `talk start` and `talk stop`.
 

@@ -115,17 +115,23 @@ export function buildTalkOperations(manifest, track, hosts, history) {
 function wasOnStandby({ scenes, current_scene: currentScene }, history, host, track) {
   const findSceneHost = (/** @type {string | null | undefined} */ name) =>
     scenes[name ?? ""]?.hosts?.[host];
-  const last = history
-    .flatMap(({ operations }) => operations)
-    .findLast((it) =>
-      it.op === "take_scene"
-        ? findSceneHost(it.name)
-        : it.op.endsWith("subscribe") &&
+  const operations = history.flatMap((entry) => entry.operations);
+  const index = operations.findLastIndex((it) =>
+    it.op === "take_scene"
+      ? findSceneHost(it.name)
+      : (it.op === "add_host" && it.host === host) ||
+        (it.op === "add_track" && it.track === track) ||
+        (it.op.endsWith("subscribe") &&
           it.host === host &&
           it.track === track &&
-          it.bus !== "monitor",
-    );
+          it.bus !== "monitor"),
+  );
+  const last = operations[index];
   if (last && last.op !== "take_scene") return last.standby === true;
-  const { subscriptions = [] } = findSceneHost(last?.name ?? currentScene) ?? {};
+  const name = last?.name ?? currentScene;
+  // A scene that has changed since says nothing about its take.
+  if (operations.slice(index + 1).some((it) => it.op === "set_scene" && it.name === name))
+    return false;
+  const { subscriptions = [] } = findSceneHost(name) ?? {};
   return subscriptions.some((it) => it.track === track && it.standby);
 }

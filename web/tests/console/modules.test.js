@@ -114,6 +114,9 @@ test("talkback gives back the standby subscription that it replaced", () => {
   assert.deepEqual(stopAfter(standby), standby);
   assert.deepEqual(stopAfter({ op: "take_scene", name: "next" }), standby);
   assert.equal(stopAfter(standby, { op: "unsubscribe", ...entry }).op, "unsubscribe");
+  assert.equal(stopAfter(standby, { op: "add_host", host: "a" }).op, "unsubscribe");
+  const takeAndChange = ["take_scene", "set_scene"].map((op) => ({ op, name: "next" }));
+  assert.equal(stopAfter(...takeAndChange).op, "unsubscribe");
   assert.equal(stopAfter().op, "unsubscribe");
 });
 

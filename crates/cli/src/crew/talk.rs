@@ -1,12 +1,12 @@
 //! `trackmesh talk`: breaks, and talkback as subscriptions on the monitor bus.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use trackmesh_protocol::api::{ChangeRequest, HistoryEntry, ManifestView, SubscriptionView};
-use trackmesh_protocol::manifest::{Bus, HostRole, Quality, TrackKind};
+use trackmesh_protocol::manifest::{Bus, HostRole, Quality, Scene, TrackKind};
 use trackmesh_protocol::name::find_spelling;
 use trackmesh_protocol::operation::Operation;
 
@@ -164,28 +164,50 @@ fn build_removal(entry: &SubscriptionView, standby: bool) -> Operation {
     }
 }
 
-/// Returns whether the talkback `entry` has replaced a standby subscription: by the last change that
-/// concerns it, or else by the current scene. The console has the same rule in `talkback.js`.
+/// Returns whether the talkback `entry` has replaced a standby subscription, by replaying what
+/// concerns it. Before the history, only the current scene counts.
 fn was_on_standby(
     manifest: &ManifestView,
     history: &[HistoryEntry],
     entry: &SubscriptionView,
 ) -> bool {
-    let find_in_scene = |name: &String| {
-        let subscriptions = &manifest.scenes.get(name)?.hosts.get(&entry.host)?.subscriptions;
+    let find_standby = |scene: &Scene| {
+        let subscriptions = &scene.hosts.get(&entry.host)?.subscriptions;
         Some(subscriptions.iter().any(|it| it.track == entry.track && it.standby))
     };
-    let is_entry = |host: &String, track: &String| (host, track) == (&entry.host, &entry.track);
-    let mut operations = history.iter().flat_map(|change| &change.operations).rev();
-    let last = operations.find_map(|operation| match operation {
-        Operation::TakeScene { name } => find_in_scene(name),
-        Operation::Unsubscribe { host, track } => is_entry(host, track).then_some(false),
-        Operation::Subscribe { host, track, standby, bus, .. } => {
-            (is_entry(host, track) && *bus != Some(Bus::Monitor)).then_some(*standby)
+    let operations = history.iter().flat_map(|change| &change.operations);
+    // The earlier contents of a scene that has changed are unknown.
+    let mut scenes =
+        BTreeMap::from_iter(manifest.scenes.iter().map(|(name, it)| (name, find_standby(it))));
+    for operation in operations.clone() {
+        if let Operation::SetScene { name, .. } | Operation::RemoveScene { name } = operation {
+            scenes.insert(name, Some(false));
         }
-        _ => None,
-    });
-    last.or_else(|| find_in_scene(manifest.current_scene.as_ref()?)).unwrap_or(false)
+    }
+    let mut is_standby = manifest.current_scene.as_ref().and_then(|name| *scenes.get(name)?);
+    let mut is_talkback = false;
+    let is_entry = |host: &String, track: &String| (host, track) == (&entry.host, &entry.track);
+    for operation in operations {
+        let is_reset = match operation {
+            Operation::AddHost { host, .. } => *host == entry.host,
+            Operation::AddTrack { track, .. } => *track == entry.track,
+            Operation::Unsubscribe { host, track } => is_entry(host, track),
+            _ => false,
+        };
+        match operation {
+            _ if is_reset => (is_standby, is_talkback) = (None, false),
+            Operation::SetScene { name, scene } => _ = scenes.insert(name, find_standby(scene)),
+            Operation::TakeScene { name } => {
+                is_standby = scenes.get(name).copied().flatten().or(is_standby)
+            }
+            Operation::Subscribe { host, track, standby, bus, .. } if is_entry(host, track) => {
+                is_talkback = bus.map_or(is_talkback, |bus| bus == Bus::Monitor);
+                is_standby = if is_talkback { is_standby } else { Some(*standby) };
+            }
+            _ => {}
+        }
+    }
+    is_standby.unwrap_or(false)
 }
 
 fn get_publisher(track: &str) -> &str {
@@ -229,10 +251,20 @@ mod tests {
         let removal = json!({"op": "unsubscribe", "host": "aoi", "track": "mc/voice"});
         let hosts = json!({"aoi": {"subscriptions": [{"track": "mc/voice", "standby": true}]}});
         let take = json!({"op": "take_scene", "name": "opening"});
+        let [empty_scene, standby_scene] = [json!({"aoi": {}}), hosts.clone()]
+            .map(|hosts| json!({"op": "set_scene", "name": "opening", "scene": {"hosts": hosts}}));
+        let replacement = ["remove_host", "add_host"].map(|op| json!({"op": op, "host": "aoi"}));
+        let talk = json!({"op": "subscribe", "host": "aoi", "track": "mc/voice", "bus": "monitor"});
+        let priority =
+            json!({"op": "subscribe", "host": "aoi", "track": "mc/voice", "priority": 1});
         for (changes, expected) in [
             (vec![&standby], &[(true, Bus::Program)][..]),
             (vec![&take], &[(true, Bus::Program)]),
             (vec![&take, &removal], &[]),
+            (vec![&take, &empty_scene], &[(true, Bus::Program)]),
+            (vec![&standby, &talk, &priority], &[(true, Bus::Program)]),
+            (vec![&empty_scene, &take, &standby_scene], &[]),
+            (vec![&standby, &replacement[0], &replacement[1]], &[]),
             (vec![], &[]),
         ] {
             let setup = [
@@ -245,7 +277,9 @@ mod tests {
             let mut operations: Vec<Operation> = serde_json::from_value(operations).unwrap();
             let (mut manifest, mut history) = (Manifest::default(), Vec::new());
             for listeners in [BTreeSet::from(["aoi"]), BTreeSet::new()] {
-                manifest = manifest.apply_operations(&operations).unwrap();
+                if !operations.is_empty() {
+                    manifest = manifest.apply_operations(&operations).unwrap();
+                }
                 let (version, timestamp_us, author) = Default::default();
                 history.push(HistoryEntry { version, timestamp_us, author, operations });
                 let (view, track) = (ManifestView::from(&manifest), "mc/voice".into());
@@ -256,5 +290,21 @@ mod tests {
             let actual = view.subscriptions.iter().map(|it| (it.standby, it.bus));
             assert_eq!(Vec::from_iter(actual), expected);
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "talk stop has deleted the standby subscription")]
+    fn known_issue_talk_stop_deletes_a_standby_subscription_that_the_history_has_evicted() {
+        let operations: Vec<Operation> = serde_json::from_value(json!([
+            {"op": "add_host", "host": "aoi"},
+            {"op": "add_host", "host": "mc"},
+            {"op": "add_track", "track": "mc/voice", "kind": "audio", "bitrate_bps": 64_000},
+            {"op": "subscribe", "host": "aoi", "track": "mc/voice", "standby": true},
+            {"op": "subscribe", "host": "aoi", "track": "mc/voice", "bus": "monitor"},
+        ]))
+        .unwrap();
+        let view = ManifestView::from(&Manifest::default().apply_operations(&operations).unwrap());
+        let is_restored = was_on_standby(&view, &[], &view.subscriptions[0]);
+        assert!(is_restored, "talk stop has deleted the standby subscription");
     }
 }
