@@ -74,6 +74,7 @@ It failed with the earlier code, and found two holes in my first fix. It now pas
 | The same, but only after the removal of a hidden track | An unverified screen share would need a confirmation after each restart of its host, because a camera was once renamed. Against other tracks, each encoder counts as verified |
 | Compare with the removed track's ends | Built first. Seed 29: after a late commit, the directors' ends are too early. The time of the removal is later, and simpler |
 | Note a removed host only for the tracks that it still has | Built first. Seed 2086: the track was removed a moment before its host |
+| Each host derives the removal of such a host | Built first. An independent tester (a model) aired 41 blanked pictures on a host that had already joined, because it knows only its own edits. The directors now send an update |
 | Keep the limit of 70 s for a rename | An unverified encoder has no bound. The cost of dropping it: a new track with such an encoder needs `confirm-input` if its host has ever had a break (audio) or lost a hidden track of that kind |
 | Copy a session that only the latest backup has | A restore would keep the later changes of some sessions and lose those of others. Its hidden state waits by name instead |
 | Each long interval may hide an IDR picture | At a variable frame rate, a moving mask would wait for a keyframe at most of its steps. Only a gap after 8 regular intervals counts |

@@ -444,4 +444,7 @@ pub enum SessionUpdate {
     HiddenPeerChanged { host: HostId, public_key: PublicKey, ended_incarnation: Incarnation },
     /// The arguments of [`Manifest::set_pool_relay`]. Sent to all hosts.
     PoolRelayChanged { host: HostId, name: Option<String> },
+    /// The next change removes a host that had a hidden track of this kind, whose edits only the
+    /// directors and that host know. Sent to all hosts.
+    HiddenTrackHostRemoved(TrackKind),
 }

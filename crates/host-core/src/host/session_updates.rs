@@ -285,6 +285,10 @@ impl Member {
                     self.announce_revision(outputs, now, revision, |_| true);
                 }
             }
+            SessionUpdate::HiddenTrackHostRemoved(kind) => {
+                let learned_at = self.estimate_director_time(now, timestamp);
+                self.relay.delivery.off_air.removed_host_ends[kind as usize] = Some(learned_at);
+            }
             SessionUpdate::PoolRelayChanged { host, name } => {
                 let mut manifest = Manifest::clone(&self.manifest);
                 manifest.set_pool_relay(host, name.as_deref());

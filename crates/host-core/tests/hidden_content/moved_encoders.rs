@@ -1,6 +1,10 @@
 //! An encoder continues on another track once its hidden one is removed.
 
+use trackmesh_host_core::FrameAnnotations;
+use trackmesh_protocol::frame::PublishMetadata;
+
 use super::*;
+use crate::cluster::TICK_MS;
 
 const PUNCTUAL_UNVERIFIED: Input = Input { delay_ms: BOUNDED.delay_ms, ..UNVERIFIED };
 
@@ -22,6 +26,29 @@ fn a_host_that_is_renamed_after_the_removal_of_its_track_airs_no_blanked_picture
     replace_publisher(show, "guest");
     show.run_for(3_500);
     assert_eq!(show.count_aired_frames(CAMERA), [10; _]);
+}
+
+#[test]
+fn a_host_that_had_already_joined_withholds_the_encoder_of_a_removed_one() {
+    let show = &mut create_blanked_show(BOUNDED);
+    let addition =
+        json!({"op": "add_track", "track": "h1/camera", "kind": "video", "bitrate_bps": 64_000});
+    assert!(show.change_manifest([addition]));
+    show.run_for(1_000);
+    assert!(show.change_manifest([json!({"op": "remove_host", "host": "h0"})]));
+    let errors = [200, 2_500, 500].map(|wait_ms| {
+        (0..wait_ms / TICK_MS).for_each(|_| show.cluster.run_tick());
+        let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
+        let annotations = FrameAnnotations {
+            capture_time: CaptureTime::Bounded,
+            is_opaque: true,
+            ..Default::default()
+        };
+        let (now, core) = (show.cluster.now, &mut show.cluster.hosts[1].core);
+        core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations).err()
+    });
+    let withheld = Some(PublishError::PrecedesClear);
+    assert_eq!(errors, [withheld.clone(), withheld, None]);
 }
 
 #[test]

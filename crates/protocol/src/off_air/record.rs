@@ -33,7 +33,7 @@ pub struct OffAirRecord {
     former_tracks: Vec<FormerTrack>,
     /// By `TrackKind`, when a host with such a former track was last removed.
     #[serde(default)]
-    removed_host_ends: [Option<SessionTimestamp>; 2],
+    pub removed_host_ends: [Option<SessionTimestamp>; 2],
 }
 
 /// When each way of hiding a track last ended.
