@@ -31,6 +31,9 @@ It changed nothing in the last two, for 2% more wire bytes, and shed subscriptio
 
 ## The limit
 
+`real-show-wifi` still freezes for 1.0 to 2.0 s on seeds 9101 to 9105, against 0.9 to 2.2 s before; that build lacked the repair of holes. In seed 9105, a publisher's estimate
+fell from 5.3 to 1.0 Mbps for 1.3 s without a fault. In seed 9102, the longest freezes join 4 to 7 missed frames that are under 500 ms apart.
+
 The last three columns, `burst-loss`, `lossy` and 3 Mbps between continents have no stage, and their encoders ignore requests. One missed frame there costs up to
 the keyframe interval of 2 s, so only a run without any is shorter.
 

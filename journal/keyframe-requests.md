@@ -47,6 +47,9 @@ An adaptive age saves few keyframes, so the age is fixed.
 - A request carries the capture time of its frame as the message's origin time. The publisher ignores it if a later keyframe has left.
 - A subscriber may send 4 requests 250 ms apart, and then one a second. One that loses every third frame costs the others one keyframe a second instead of two.
 
+On seeds 9101 to 9105, `regional-outage` froze for 133 to 500 ms instead of 467 to 1,400 ms. That build also had the changes to segments, leases and estimates,
+and the share of these rules was not measured.
+
 ## What remains
 
 One lost frame of a rendition now costs 240 ms on links of 20 ms, at 25 frames a second. It still costs about 400 ms in two cases:

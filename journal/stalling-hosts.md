@@ -57,6 +57,8 @@ Fresh seeds 11 to 14. Each row adds to the one above.
 In the first case, wire bytes for each payload byte fell from 1.24 to 1.17. The third row's gain in freezes is within the noise. It stays because each verdict and its
 reversal replaced about 50 routes in a trace.
 
+With all of them, `stalls` froze for 0.04 to 2.0 s instead of 2.0 to 5.9 s on seeds 9101 to 9105, and missed 8 frames instead of 118.
+
 ## What remains
 
 - The first case has no stage, and its encoders ignore requests, so each missed frame costs up to 2 s, and two in consecutive groups of pictures count as one freeze.
