@@ -93,6 +93,7 @@ The same holds for any encoder that leaves a hidden track which still exists, un
 
 - More than 1,024 removed names in a session, or 128 in one host's report.
 - A dropped IDR picture at which `frame_num` continues, from a source with a variable frame rate.
+- A hidden track is removed, its host stays, and its encoder moves to another host within its input delay. Announcing each such removal would close it, and make every encoder that connects in the session meanwhile wait, a renamed talkback voice too. I did not build that.
 - The removal of a host is saved seconds late, and its encoder returns at once under another name. This follows from the code, and was not run.
 
 **Tests:** `crates/host-core/tests/hidden_content/`, `crates/host-core/tests/host/breaks.rs`, `crates/director-core/src/state/request_tests.rs`.

@@ -28,14 +28,14 @@ fn a_host_that_is_renamed_after_the_removal_of_its_track_airs_no_blanked_picture
     assert_eq!(show.count_aired_frames(CAMERA), [10; _]);
 }
 
-#[test]
-fn a_host_that_had_already_joined_withholds_the_encoder_of_a_removed_one() {
+/// Saves `removal` under a blank, and checks that a new encoder of `h1` waits for its input delay.
+pub fn move_to_joined_host(removal: serde_json::Value) {
     let show = &mut create_blanked_show(BOUNDED);
     let addition =
         json!({"op": "add_track", "track": "h1/camera", "kind": "video", "bitrate_bps": 64_000});
     assert!(show.change_manifest([addition]));
     show.run_for(1_000);
-    assert!(show.change_manifest([json!({"op": "remove_host", "host": "h0"})]));
+    assert!(show.change_manifest([removal]));
     let errors = [200, 2_500, 500].map(|wait_ms| {
         (0..wait_ms / TICK_MS).for_each(|_| show.cluster.run_tick());
         let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
@@ -48,7 +48,12 @@ fn a_host_that_had_already_joined_withholds_the_encoder_of_a_removed_one() {
         core.publish_annotated_frame(now, "camera", None, metadata, &[1], &annotations).err()
     });
     let withheld = Some(PublishError::PrecedesClear);
-    assert_eq!(errors, [withheld.clone(), withheld, None]);
+    assert_eq!(errors, [withheld.clone(), withheld, None], "the moved encoder is not withheld");
+}
+
+#[test]
+fn a_host_that_had_already_joined_withholds_the_encoder_of_a_removed_one() {
+    move_to_joined_host(json!({"op": "remove_host", "host": "h0"}));
 }
 
 #[test]
