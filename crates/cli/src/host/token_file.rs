@@ -10,8 +10,8 @@ use trackmesh_support::{create_secret_file, read_text_file};
 use super::key_file::derive_file_name;
 
 const TOKEN_FILE_NAME: &str = "trackmesh-host.token";
-const READ_ONLY_ERRORS: [ErrorKind; 2] =
-    [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
+const UNWRITABLE_ERRORS: [ErrorKind; 3] =
+    [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem, ErrorKind::StorageFull];
 
 /// Returns `TOKEN_FILE_NAME` in `directory` for the first host that starts there, and a file of its
 /// own for each other host or session, so that one's token opens no other.
@@ -23,8 +23,8 @@ pub fn select_token_file(directory: &Path, invitation: &Invitation) -> anyhow::R
     if !owner_path.exists() {
         match create_secret_file(&owner_path, &owner) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            // A read-only directory has only the token that the user has provided.
-            Err(error) if READ_ONLY_ERRORS.contains(&error.kind()) && path.exists() => {}
+            // The host could not create a token of its own there either.
+            Err(error) if UNWRITABLE_ERRORS.contains(&error.kind()) && path.exists() => {}
             result => result.with_context(|| format!("cannot create {owner_path:?}"))?,
         }
     }
