@@ -79,6 +79,9 @@ struct TrackDelivery {
     publisher: HostId,
     witness: EditWitness,
     last_delivered: Option<DeliveredPosition>,
+    /// By rendition, the number of the latest frame in order, also if it repeated a picture. It
+    /// outlasts the relay's state of the stream, which a long outage ends.
+    last_received: SmallMap<u8, (Incarnation, u64)>,
     last_early: [Option<(Incarnation, u64)>; EARLY_LANE_COUNT],
     /// The timestamps of the latest delivered frames, each with its rendition.
     recent_pictures: VecDeque<(SessionTimestamp, u8)>,
@@ -233,6 +236,7 @@ impl Delivery {
                 publisher: segment.route.publisher(),
                 witness: EditWitness::default(),
                 last_delivered,
+                last_received: SmallMap::default(),
                 last_early: Default::default(),
                 recent_pictures: VecDeque::new(),
                 selector: RenditionSelector::new(stream.rendition),
@@ -317,6 +321,9 @@ impl Delivery {
             return;
         };
         track.witness.record_frame(segment.incarnation, timestamp);
+        if order == DeliveryOrder::Complete {
+            track.last_received.insert(stream.rendition, (segment.incarnation, number));
+        }
         let position = DeliveredPosition {
             incarnation: segment.incarnation,
             sequence: number.saturating_add(header.sequence_offset),
@@ -410,6 +417,14 @@ impl Delivery {
         if track.is_some_and(|track| track.request_limiter.admit_request(now, &request)) {
             self.keyframe_requests.push(request);
         }
+    }
+
+    /// Returns whether this host has not received the last frame that was sent before `segment`.
+    pub fn lacks_preceding_frame(&self, segment: &Segment) -> bool {
+        let StreamId { track, rendition } = segment.route.stream;
+        let received = self.tracks.get(&track).and_then(|it| it.last_received.get(&rendition));
+        let preceding = segment.first_frame.checked_sub(1).map(|it| (segment.incarnation, it));
+        received.copied() < preceding
     }
 
     /// Records that frames of `stream` were lost, which may be the last before an idle period.

@@ -211,6 +211,35 @@ fn an_idle_encoder_gets_the_keyframe_requests_of_new_routes_and_of_readers() {
 }
 
 #[test]
+fn a_restarted_subscriber_that_stayed_in_the_route_gets_the_still_picture() {
+    let mut network = Network::new(2);
+    change_manifest(&mut network, &[0, 1], [build_subscription(1)]);
+    set_current_route(&mut network, &[(1, 0, None)]);
+    network.publish_frames(1);
+    assert_eq!(answer_keyframe_requests(&mut network, 3000), 0);
+    network.hosts[1] = network.start_host(1, 2, Vec::new());
+    assert_eq!(answer_keyframe_requests(&mut network, 3000), 1);
+    assert_eq!(network.hosts[1].frames.len(), 1);
+    assert_eq!(answer_keyframe_requests(&mut network, 5000), 0);
+}
+
+#[test]
+fn a_subscriber_gets_the_still_picture_that_was_sent_during_a_long_outage() {
+    let mut network = Network::new(2);
+    change_manifest(&mut network, &[0, 1], [build_subscription(1)]);
+    set_current_route(&mut network, &[(1, 0, None)]);
+    network.publish_frames(1);
+    assert_eq!(answer_keyframe_requests(&mut network, 3000), 0);
+    network.isolate_hosts(&[1]);
+    network.publish_frames(1);
+    network.advance_time(15_000);
+    network.isolate_hosts(&[]);
+    assert_eq!(answer_keyframe_requests(&mut network, 4000), 1);
+    assert_eq!(network.hosts[1].frames.len(), 2);
+    assert_eq!(answer_keyframe_requests(&mut network, 5000), 0);
+}
+
+#[test]
 fn a_reverted_change_of_rendition_costs_no_frame() {
     for is_route_removed in [false, true] {
         let mut network = Network::new(2);
