@@ -9,6 +9,7 @@
   Declared renditions may have encoders that overlap until a keyframe, so their subscribers are staged for one retirement.
 - **Failed attempt.** Doing that whenever no single upgrade fits froze pictures of a tight session for up to 1.8 s, seconds after the fault had ended.
   It now needs a publisher whose copies and reserves of both renditions exceed its uplink.
+- **Variant.** Subscribers that had moved to the source while the stage offered no renditions stayed there, and kept others shed. They now leave it together.
 - **Cost.** A publisher that has room for its source but not for a second copy now serves the source, and repairs a child's failure in up to 750 ms.
 - **Tests:** `a_source_that_fits_returns_after_any_dip`, `nearly_every_show_that_fits_returns_to_its_targets_after_dips`,
   `only_the_renditions_of_the_stage_replace_each_other_without_an_overlap`.
