@@ -40,6 +40,25 @@ The audio p99.99 of `real-show` is the same with and without the pause of second
 
 A whole segment grew by 5 bytes for each reader, to 7.5 kB at 250 hosts.
 
+## On fresh seeds
+
+These runs also have the deferral of standing queues and the refusal of leases for lag.
+
+| Case | Runs | Longest freeze, ms | Highest first picture p99, ms |
+|---|---|---|---|
+| Rolling setups of 40, 60, 80 and 100 hosts | 18 | 0 | 265 |
+| Rolling setup and teardown of 80 hosts | 3 | 0 | 256 |
+| `version-skew` | 20 | 0 | |
+| `gallery`, with its hang | 20 | 0 in 16 runs; 167, 267, 300 and 433 | 592 |
+| `regional-outage` | 5 | 133, 167, 467, 467 and 500 | 296 |
+| Rolling setup of 40 hosts on processes, alternating with the old build | 2 | 0 and 0; before, 567 and 467 | 206; before, 429 |
+
+Two more pairs on processes ran on an overloaded machine, and froze with both builds. The freezes of `gallery` are 1 to 6 missed frames, over 9 s after its hang.
+Four runs of `regional-outage` freeze 2 s after the hosts' return. Neither was traced.
+
+One track of 6 Mbps to 249 hosts misses 410 and 685 frames, instead of 22,395 and 18,240, but still freezes for 6 and 4 s. Its deepest hosts lose keyframes without a fault:
+those take 6.1 hops on average, and wait 178 ms in queues. Sending no segment with requests for holes or lag gave 345, 314 and 216 missed frames against 358, 533 and 157, and was not kept.
+
 ## Not built
 
 | Option | Reason |
