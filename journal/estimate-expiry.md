@@ -91,5 +91,8 @@ Failed probes are the whole cause of its worst 2 s. `real-show` with 16 hosts, m
 | No probe after a failed one, unless the estimate has fallen; with or without counters | 0.9986 | 1.297 |
 | A probe adds at most 10% of the uplink | 0.9936 | 1.339 |
 
-So the gate of 0.99 stays missed without counters: a host whose broadcast started late probes above a stale estimate. The third row would meet it, but a host that started during a disturbance would then stay low for good.
+The worst probes followed one that had passed narrowly, and had its squared gain. Once an estimate has met its ceiling, a probe beside a broadcast therefore adds at most 7.5% of the uplink.
+With 40 hosts, seeds 1 to 10 then keep 0.9938 on average and at least 0.9923; seed 1 had 0.987. `peering-failure` keeps at least 0.994 on 3 seeds, and `gallery` 0.991 on 2, without a freeze.
+
+The gate of 0.99 stays missed without counters: a host whose broadcast started late probes above a stale estimate. The third row would meet it, but a host that started during a disturbance would then stay low for good.
 Only the director knows whether more uplink would serve anyone. **Not tried:** it tells the hosts, which otherwise do not probe; and a probe that rises over 1 s.

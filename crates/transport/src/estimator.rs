@@ -68,6 +68,12 @@ pub struct CrossTraffic {
     pub usual_bps: f64,
 }
 
+impl CrossTraffic {
+    fn get_peak_bps(&self) -> f64 {
+        self.recent_bps.max(self.usual_bps)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Probe {
     /// The total rate to which padding raises the traffic.
@@ -133,13 +139,15 @@ pub struct Estimator {
     gain: f64,
     /// The capacity probes that have failed since one passed or the estimate fell.
     failed_probe_count: u32,
+    /// Whether a capacity probe has ever met the bottleneck.
+    has_met_ceiling: bool,
     /// The consecutive capacity probes whose padding was not sent.
     unsent_probe_count: u32,
     /// The time and rate of the last call of `verify_rate`.
     requested_probe: Option<(MonotonicTime, f64)>,
     /// The time of the last decrease or the end of the last probe.
     changed_at: MonotonicTime,
-    /// The usual cross traffic that the estimate last had to leave room for.
+    /// The cross traffic that the estimate last had to leave room for.
     earlier_cross_bps: f64,
     probe_interval: Duration,
     /// The time of the last decrease, or of the last increase of an estimate that limited the load.
@@ -177,6 +185,7 @@ impl Estimator {
             ceiling_bps: None,
             gain: capacity_probe::MAX_GAIN,
             failed_probe_count: 0,
+            has_met_ceiling: false,
             unsent_probe_count: 0,
             requested_probe: None,
             changed_at: now,
@@ -206,8 +215,13 @@ impl Estimator {
             self.highest_bps = self.highest_bps.min(estimate_bps + fallen_bps);
         }
         self.estimate_bps = estimate_bps.min(self.limit_bps);
-        self.earlier_cross_bps = self.earlier_cross_bps.max(self.cross_traffic.usual_bps);
         self.ceiling_bps = self.ceiling_bps.map(|bps| bps.min(estimate_bps / UTILIZATION));
+    }
+
+    /// Lowers the estimate to `free_bps` for `other_bps` of other traffic, whose end starts a probe.
+    pub fn yield_to_traffic(&mut self, free_bps: f64, other_bps: f64) {
+        self.set_estimate(free_bps);
+        self.earlier_cross_bps = self.earlier_cross_bps.max(other_bps);
     }
 
     /// An estimate that has met no bottleneck below the limit follows a higher limit at once.
@@ -233,10 +247,12 @@ impl Estimator {
     /// Returns the rate of a broadcast on the same uplink, if noise hides the short queues that
     /// delay it and no limit leaves room for it.
     pub fn get_noisy_broadcast_bps(&self) -> Option<f64> {
-        let CrossTraffic { recent_bps, usual_bps } = self.cross_traffic;
-        Some(recent_bps.max(usual_bps))
+        self.get_broadcast_bps().filter(|_| self.monitor.is_noisy())
+    }
+
+    fn get_broadcast_bps(&self) -> Option<f64> {
+        Some(self.cross_traffic.get_peak_bps())
             .filter(|bps| *bps >= MIN_BROADCAST_BPS && self.limit_bps.is_infinite())
-            .filter(|_| self.monitor.is_noisy())
     }
 
     /// Evaluates the samples if they have reached a new bin. Returns the newest window if it has

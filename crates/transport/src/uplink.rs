@@ -166,7 +166,7 @@ impl Uplink {
                 .max(total_bps / 2.0)
                 .max(self.estimator.load_bps * MIN_GAIN);
             if free_bps < UTILIZATION * self.estimator.get_estimate_bps() {
-                self.estimator.set_estimate(free_bps);
+                self.estimator.yield_to_traffic(free_bps, other_bps);
             }
         }
     }

@@ -21,6 +21,8 @@ const MIN_STEP_BPS: f64 = 100e3;
 /// Beside a broadcast, a probe adds at most this share of the uplink, plus a share for noise. The
 /// queue of a failed probe is this share of the time until its feedback arrives.
 const MAX_STEP_SHARE: f64 = 0.15;
+/// The same near the known capacity of a wired uplink, where a broadcast tolerates only 20 ms.
+const SETTLED_STEP_SHARE: f64 = 0.075;
 /// The padding of failed probes takes at most this share of the estimate.
 const PADDING_SHARE: f64 = 0.055;
 /// No estimate below the demand lasts longer without a probe.
@@ -108,8 +110,12 @@ impl Estimator {
         {
             rate_bps = rate_bps.min(self.highest_bps);
         }
-        if let Some(broadcast_bps) = self.get_noisy_broadcast_bps() {
-            let max_step_bps = MAX_STEP_SHARE * (self.estimate_bps + broadcast_bps);
+        let is_settled = self.has_met_ceiling && !self.has_fallen();
+        if let Some(broadcast_bps) = self.get_broadcast_bps()
+            && (is_settled || self.monitor.is_noisy())
+        {
+            let share = if self.monitor.is_noisy() { MAX_STEP_SHARE } else { SETTLED_STEP_SHARE };
+            let max_step_bps = share * (self.estimate_bps + broadcast_bps);
             rate_bps = rate_bps.min(noise_gain * (self.estimate_bps + max_step_bps));
         }
         let is_due = now >= self.changed_at + self.select_probe_interval(observation, min_bps)
@@ -139,7 +145,7 @@ impl Estimator {
     /// Returns the time from `changed_at` to a probe of at least `min_bps`. It grows with the age
     /// of the estimate, and nothing extends it beyond `MAX_PROBE_INTERVAL`.
     fn select_probe_interval(&self, observation: &Observation, min_bps: f64) -> Duration {
-        let freed_bps = self.earlier_cross_bps - self.cross_traffic.usual_bps;
+        let freed_bps = self.earlier_cross_bps - self.cross_traffic.get_peak_bps();
         let is_searching = self.scope == Scope::Downlink
             || self.failed_probe_count == 0
             || self.gain > MIN_GAIN
@@ -330,6 +336,7 @@ impl Estimator {
     fn record_ceiling(&mut self, now: MonotonicTime, probe: &Probe, capacity_bps: f64) {
         (self.ceiling_bps, self.decrease.is_verified) = (Some(capacity_bps), true);
         (self.failed_probe_count, self.unsent_probe_count) = (self.failed_probe_count + 1, 0);
+        self.has_met_ceiling = true;
         let padding_share = (probe.rate_bps - self.load_bps).max(0.0) / self.estimate_bps;
         // Noise alone leaves room for `MIN_GAIN`, and each further probe would delay a broadcast.
         let min_gain =

@@ -130,3 +130,20 @@ fn estimate_recovers_after_a_short_lan_transfer() {
         Ok(())
     });
 }
+
+#[test]
+fn estimate_returns_within_4_s_after_each_lan_transfer() {
+    assert_failure_rates(&[15_000_000, 40_000_000, 400_000_000], 3, |&lan_bps, seed| {
+        let mut publisher =
+            Publisher::new(create_unlimited_network(4, seed, 12_000_000), 2, 750_000);
+        for index in 0..4 {
+            publisher.run_for(4000 + 31 * seed as i64 % 100);
+            publisher.lan_bps = lan_bps;
+            publisher.run_for(2000);
+            publisher.lan_bps = 0;
+            let final_bps = publisher.run_for(4000);
+            ensure!(final_bps > 9_000_000, "index={index} final_bps={final_bps}");
+        }
+        Ok(())
+    });
+}
