@@ -68,6 +68,8 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Deciding that a host is down](host-liveness.md)
 - [Host status from the link graph](link-graph.md)
 - [Containing loops and panics](panic-containment.md)
+- [What the leader spends on one session](leader-cost.md)
+- [The traffic between replicas](replica-traffic.md)
 - [Directors in several regions](leader-placement.md)
 - [Hosts and replicas of another release](other-releases.md)
 - [Restarting beside a dead replica](restart-record.md)
@@ -101,6 +103,13 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Delay: scheduler order, planner weights and keyframes](delay-tuning.md)
 - [Delivery gaps: queue order, targeted parity and earlier repair](delivery-gap.md)
 - [Downlink estimator](downlink-estimator.md)
+- [Every low estimate ends](estimate-expiry.md)
+- [Every restriction ends](restriction-expiry.md)
+- [The size and number of segments](signaling-budget.md)
+- [Repairs and standing queues on a full uplink](standing-queues.md)
+- [When to request a keyframe](keyframe-requests.md)
+- [Hosts that stall](stalling-hosts.md)
+- [Repair on links with jitter](jitter-and-repair.md)
 - [Host CPU time: batching, the build profile and late wake-ups](host-cpu.md)
 - [Keeping stale frames out of the local API](host-driver.md)
 - [The cost of 250 hosts](idle-links.md)
@@ -136,6 +145,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Independent check of the promises](independent-check.md)
 - [Runs on many machines](many-machines.md)
 - [The peak load](peak-load.md)
+- [Freezes on stalling machines at the peak load](peak-stalls.md)
 - [Network emulator of the process engine](network-emulator.md)
 - [Comparing with iroh-gossip and moq-relay under caps](other-systems.md)
 - [Gating distributions instead of seeds](population-gate.md)

@@ -1,5 +1,7 @@
 # The peak load
 
+[A later run](peak-stalls.md) traces the freezes on stalling machines.
+
 ## The question
 
 Do the promises hold with the real reports and failures of 4,000 media hosts at once, on one group in three regions?

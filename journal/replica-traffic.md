@@ -33,7 +33,7 @@ Entries are stored with their field names, so they compress to an eighth. Report
 
 On the wire, with all headers, the leader sends each follower 1.1 Mbit/s and receives 0.7 to 0.8. Behind links of 1 Mbit/s the appends grow and their
 headers shrink, and a `blank` was accepted in 0.2 s instead of never. About 40% of what remains is the headers of 600 small packets a second (calculated).
-These hosts carry no media; [the peak load](peak-stalls.md) has the rate with media.
+These hosts carry no media; [with media](peak-stalls.md#the-full-size), the links carry up to 3.3 Mbit/s.
 
 ## Costs and traps
 
