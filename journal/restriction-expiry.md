@@ -16,7 +16,7 @@ Each time is the longest from the end of the cause, as read from the code.
 
 | Restriction | Where | Before | Now |
 |---|---|---|---|
-| A raised planned bitrate | `RaisedBitrate` | Without end if the encoder sends over 100%, or if a rendition of the stage is shed; otherwise 42 s | 18 s: one mean and 12 s. Neither a pause nor a keyframe request causes one |
+| A raised planned bitrate | `RaisedBitrate` | Without end if the encoder sends over 100%, or if a rendition of the stage is shed; otherwise 42 s | 18 s: one mean and 12 s; 54 s if the encoder's [bursts recur](bugs/recurring-bursts-freeze-pictures.md). Neither a pause nor a keyframe request causes one |
 | Excess frames use only idle uplink | `BitrateMeter` | One group of pictures; reported for 5 s | The same |
 | Halved pictures | `StageSession` | 20 s, also after stalls | 2 s, and 1 s more from a quarter. 17 s after four relapses. A still picture keeps its size until the next frame |
 | No keyframe of the stage for a served source | `can_replace_frames` | As long as halved pictures | The same |

@@ -19,6 +19,8 @@ const MEAN_DURATION: Duration = Duration::from_secs(3);
 const RAISE_STEP_DIVISOR: u64 = 8;
 /// How long a raised bitrate outlasts the last mean that needed it. That is two of the longest means.
 const RAISE_HOLD_DURATION: Duration = Duration::from_secs(12);
+/// A raise that returns within this time of its last mean doubles the hold, up to this long.
+const MAX_RAISE_HOLD_DURATION: Duration = Duration::from_secs(48);
 
 /// The bitrate to plan for an encoder whose mean output exceeds the declared one.
 ///
@@ -31,11 +33,18 @@ pub(super) struct RaisedBitrate {
     previous_window: (Duration, usize),
     /// The bitrate that each recent mean above the tolerance needed, and the end of that mean.
     needed_bitrates: VecDeque<(u64, MonotonicTime)>,
+    /// The end of the latest of those means, which outlasts its entry.
+    needed_at: Option<MonotonicTime>,
+    hold_duration: Duration,
+    /// The frames since the latest keyframe, that one included.
+    group_frame_count: u64,
+    /// Those of the latest group of pictures that no request shortened.
+    own_group_frame_count: u64,
 }
 
 impl RaisedBitrate {
-    /// `is_requested` holds while a subscriber waits for a keyframe. That one does not count, because
-    /// one subscriber's loss would raise the bitrate for all.
+    /// `is_requested` holds while a subscriber waits for a keyframe. If the encoder sends that early,
+    /// it does not count, because one subscriber's loss would raise the bitrate for all.
     pub fn record_frame(
         &mut self,
         now: MonotonicTime,
@@ -44,9 +53,10 @@ impl RaisedBitrate {
         is_keyframe: bool,
         is_requested: bool,
     ) {
-        let byte_count = if is_keyframe && is_requested { 0 } else { byte_count };
+        let byte_count = if is_keyframe && self.end_group(is_requested) { 0 } else { byte_count };
+        self.group_frame_count += 1;
         self.needed_bitrates
-            .retain(|&(bps, time)| bps > declared_bps && now - time <= RAISE_HOLD_DURATION);
+            .retain(|&(bps, time)| bps > declared_bps && now - time <= self.hold_duration);
         let (started_at, window_bytes) = *self.window.get_or_insert((now, 0));
         let elapsed = now - started_at;
         if elapsed < MEAN_DURATION * if is_keyframe { 1 } else { 2 } {
@@ -66,12 +76,28 @@ impl RaisedBitrate {
                 (mean_bps as u64).next_multiple_of((declared_bps / RAISE_STEP_DIVISOR).max(1));
             let limit_bps = self.get_bitrate_bps(now).filter(|raised_bps| !is_above(*raised_bps));
             self.needed_bitrates.push_back((needed_bps.min(limit_bps.unwrap_or(u64::MAX)), now));
+            self.hold_duration = match self.needed_at.replace(now).map(|time| now - time) {
+                Some(gap) if gap <= self.hold_duration => self.hold_duration,
+                Some(gap) if gap <= MAX_RAISE_HOLD_DURATION => 2 * self.hold_duration,
+                _ => RAISE_HOLD_DURATION,
+            };
         }
+    }
+
+    /// Returns whether a request has shortened the group of pictures that a keyframe now ends.
+    fn end_group(&mut self, is_requested: bool) -> bool {
+        let frame_count = std::mem::take(&mut self.group_frame_count);
+        let is_early =
+            is_requested && frame_count as f64 * RATE_TOLERANCE < self.own_group_frame_count as f64;
+        if !is_early {
+            self.own_group_frame_count = frame_count;
+        }
+        is_early
     }
 
     /// A raise also expires without frames, which the stage does not encode for a shed rendition.
     pub fn get_bitrate_bps(&self, now: MonotonicTime) -> Option<u64> {
-        let recent = self.needed_bitrates.iter().filter(|it| now - it.1 <= RAISE_HOLD_DURATION);
+        let recent = self.needed_bitrates.iter().filter(|it| now - it.1 <= self.hold_duration);
         recent.map(|(bitrate_bps, _)| *bitrate_bps).max()
     }
 }
@@ -224,17 +250,43 @@ mod tests {
     }
 
     #[test]
-    fn only_the_keyframes_that_nobody_requested_raise_the_planned_bitrate() {
-        for (is_requested, expected_bps) in [(true, None), (false, Some(2_200_000))] {
+    fn only_the_keyframes_that_a_request_brings_forward_raise_no_planned_bitrate() {
+        for (first_group_frame_count, is_requested, expected_bps) in
+            [(100, true, None), (100, false, Some(2_200_000)), (25, true, Some(2_200_000))]
+        {
             let (mut raised, mut now) = (RaisedBitrate::default(), MonotonicTime(0));
-            for index in 0..200 {
-                let is_keyframe = index % 25 == 0;
+            for index in 0..300 {
+                let is_keyframe = index % 25 == 0 && !(1..first_group_frame_count).contains(&index);
                 now += Duration::from_millis(40);
                 let byte_count = if is_keyframe { 64_000 } else { 8000 };
                 raised.record_frame(now, byte_count, 1_600_000, is_keyframe, is_requested);
             }
             assert_eq!(raised.get_bitrate_bps(now), expected_bps);
         }
+    }
+
+    #[test]
+    fn a_raise_outlasts_the_gaps_between_recurring_bursts_and_then_expires() {
+        for period_s in [24, 40, 48] {
+            let mut raised = RaisedBitrate::default();
+            for second in 0..6 * period_s {
+                let actual_bps = if second % period_s < 8 { 2_560_000 } else { 1_600_000 };
+                let indices = second * 25..(second + 1) * 25;
+                let is_raised = record_frames(&mut raised, indices, actual_bps, 0).is_some();
+                assert!(is_raised || second < 3 * period_s, "period_s={period_s} second={second}");
+            }
+            let indices = 6 * period_s * 25..(6 * period_s + 48) * 25;
+            assert_eq!(record_frames(&mut raised, indices, 1_600_000, 0), None);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "the raise has expired before the second burst")]
+    fn known_issue_the_second_burst_of_an_encoder_meets_its_declared_bitrate() {
+        let mut raised = RaisedBitrate::default();
+        assert!(record_frames(&mut raised, 0..200, 2_560_000, 0).is_some());
+        let raised_bps = record_frames(&mut raised, 200..600, 1_600_000, 0);
+        assert!(raised_bps.is_some(), "the raise has expired before the second burst");
     }
 
     #[test]
