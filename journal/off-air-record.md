@@ -23,7 +23,8 @@ The old code failed 55 of 100 seeds, without counting recordings: 30 aired talkb
 One function, `record_change`, derives the record from two manifests. The directors and every host run it, a snapshot replaces a host's copy, and a renewal carries its host's part.
 The publisher labels segments and its own frames from it, and a receiver checks again, because either may have missed a change.
 A removed track stays by name. Each track that is added inherits it, if it has the same name, or the same host and kind.
-An encoder that connects to any other track is withheld for its input delay after the removal of such a track, or of a host that had one.
+An encoder that connects to any other track is withheld for its input delay after the removal of such a track of its host, or of another host's that was hidden in the 5 minutes before.
+The directors announce those removals to all hosts with `HiddenTracksRemoved`, which has host IDs and kinds but no name. The removal of a host is that of its tracks.
 Hiding ends when the host learns of the end: for a `clear` too, and for a period of which a snapshot is its first news.
 After a restore, each host reports its entries by name.
 A frame that may have been captured before its host joined counts as captured before every end, because that host saw neither the clock's steps nor the time of a commit.
@@ -75,6 +76,9 @@ It failed with the earlier code, and found two holes in my first fix. It now pas
 | Compare with the removed track's ends | Built first. Seed 29: after a late commit, the directors' ends are too early. The time of the removal is later, and simpler |
 | Note a removed host only for the tracks that it still has | Built first. Seed 2086: the track was removed a moment before its host |
 | Each host derives the removal of such a host | Built first. An independent tester (a model) aired 41 blanked pictures on a host that had already joined, because it knows only its own edits. The directors now send an update |
+| Announce only the removal of a whole host | Built second. The same tester removed only the track, and its encoder aired on another host |
+| Announce the removal of every track that was ever hidden | After one break of the session, each removal of a voice would send an update to all hosts and hold their new encoders. 5 minutes are five times the greatest `max_input_delay` |
+| One time of removal for the whole session | A renamed talkback voice would wait on its own host, which has the exact ends. The times are kept by publisher |
 | Keep the limit of 70 s for a rename | An unverified encoder has no bound. The cost of dropping it: a new track with such an encoder needs `confirm-input` if its host has ever had a break (audio) or lost a hidden track of that kind |
 | Copy a session that only the latest backup has | A restore would keep the later changes of some sessions and lose those of others. Its hidden state waits by name instead |
 | Each long interval may hide an IDR picture | At a variable frame rate, a moving mask would wait for a keyframe at most of its steps. Only a gap after 8 regular intervals counts |
@@ -93,7 +97,11 @@ The same holds for any encoder that leaves a hidden track which still exists, un
 
 - More than 1,024 removed names in a session, or 128 in one host's report.
 - A dropped IDR picture at which `frame_num` continues, from a source with a variable frame rate.
-- A hidden track is removed, its host stays, and its encoder moves to another host within its input delay. Announcing each such removal would close it, and make every encoder that connects in the session meanwhile wait, a renamed talkback voice too. I did not build that.
-- The removal of a host is saved seconds late, and its encoder returns at once under another name. This follows from the code, and was not run.
+
+These follow from the code, and were not run. An encoder of a removed track airs on another host if:
+
+- It connects before that host has learned of the removal. Holding it afterwards would interrupt running encoders on tracks that were never hidden.
+- The removal is saved seconds late, and that host learns of it from its first snapshot.
+- Hiding ended over 5 minutes before the removal, and the encoder is that late, or the session clock stepped that far in between.
 
 **Tests:** `crates/host-core/tests/hidden_content/`, `crates/host-core/tests/host/breaks.rs`, `crates/director-core/src/state/request_tests.rs`.

@@ -444,7 +444,7 @@ pub enum SessionUpdate {
     HiddenPeerChanged { host: HostId, public_key: PublicKey, ended_incarnation: Incarnation },
     /// The arguments of [`Manifest::set_pool_relay`]. Sent to all hosts.
     PoolRelayChanged { host: HostId, name: Option<String> },
-    /// The next change removes a host that had a hidden track of this kind, whose edits only the
-    /// directors and that host know. Sent to all hosts.
-    HiddenTrackHostRemoved(TrackKind),
+    /// The next change removes recently hidden tracks of these publishers and kinds, whose edits
+    /// other hosts do not know. Sent to all hosts, because their encoders may move to any.
+    HiddenTracksRemoved(Vec<(HostId, TrackKind)>),
 }

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use trackmesh_protocol::control::SessionUpdate;
 use trackmesh_protocol::ids::{HostId, Incarnation, StreamId, TrackId};
-use trackmesh_protocol::manifest::{Manifest, TrackKind};
+use trackmesh_protocol::manifest::Manifest;
 use trackmesh_protocol::name::ExpandedNames;
 use trackmesh_protocol::off_air::OffAirRecord;
 use trackmesh_protocol::operation::Operation;
@@ -216,10 +216,10 @@ impl Session {
             | SessionUpdate::ManifestChangedAfterGap { operations, .. } => operations.len(),
             SessionUpdate::RoutesChanged { routes, .. } => routes.len(),
             SessionUpdate::EditsChanged(edits) => edits.len(),
+            SessionUpdate::HiddenTracksRemoved(removals) => removals.len(),
             SessionUpdate::PeerChanged { .. }
             | SessionUpdate::HiddenPeerChanged { .. }
             | SessionUpdate::PoolRelayChanged { .. }
-            | SessionUpdate::HiddenTrackHostRemoved(_)
             | SessionUpdate::EditChanged(_) => 0,
         };
         self.revision += 1;
@@ -252,16 +252,10 @@ impl Session {
         if !self.has_quirk(Quirk::NoOffAirRecord) {
             let find_edit_end = |track| self.edits.list_hiding_ends(track).max();
             let manifests = [&*self.manifest, &manifest];
-            let previous_ends = self.off_air.removed_host_ends;
-            Arc::make_mut(&mut self.off_air).record_change(
-                manifests,
-                self.updated_at,
-                find_edit_end,
-            );
-            for kind in [TrackKind::Video, TrackKind::Audio] {
-                if self.off_air.removed_host_ends[kind as usize] != previous_ends[kind as usize] {
-                    self.log_update(Audience::All, SessionUpdate::HiddenTrackHostRemoved(kind));
-                }
+            let off_air = Arc::make_mut(&mut self.off_air);
+            let removals = off_air.record_change(manifests, self.updated_at, find_edit_end);
+            if !removals.is_empty() {
+                self.log_update(Audience::All, SessionUpdate::HiddenTracksRemoved(removals));
             }
         }
         self.edits.prune_removed_tracks(&manifest);

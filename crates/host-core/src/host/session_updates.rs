@@ -285,9 +285,9 @@ impl Member {
                     self.announce_revision(outputs, now, revision, |_| true);
                 }
             }
-            SessionUpdate::HiddenTrackHostRemoved(kind) => {
+            SessionUpdate::HiddenTracksRemoved(removals) => {
                 let learned_at = self.estimate_director_time(now, timestamp);
-                self.relay.delivery.off_air.removed_host_ends[kind as usize] = Some(learned_at);
+                self.relay.delivery.off_air.record_removals(&removals, learned_at);
             }
             SessionUpdate::PoolRelayChanged { host, name } => {
                 let mut manifest = Manifest::clone(&self.manifest);

@@ -19,9 +19,3 @@ fn known_issue_a_break_airs_if_publisher_and_reader_both_missed_it() {
 fn known_issue_an_unverified_encoder_that_moves_airs_what_exceeds_the_input_delay() {
     move_to_existing_track(&mut create_blanked_show(UNVERIFIED), CAMERA);
 }
-
-#[test]
-#[should_panic(expected = "the moved encoder is not withheld")]
-fn known_issue_the_encoder_of_a_removed_track_airs_on_another_host_while_its_own_remains() {
-    moved_encoders::move_to_joined_host(json!({"op": "remove_track", "track": "h0/camera"}));
-}

@@ -11,6 +11,9 @@ use crate::time::SessionTimestamp;
 
 /// The end of a period that lasts.
 pub const ONGOING: SessionTimestamp = SessionTimestamp(u64::MAX);
+/// Other hosts take an encoder to hold nothing older. It is five times the greatest `max_input_delay`,
+/// which leaves room for an encoder's stalls and for an end of hiding that was saved late.
+const MAX_MOVED_CONTENT_AGE_US: u64 = 300_000_000;
 const MAX_FORMER_TRACKS: usize = 1024;
 /// These bound the size of a `Hello`.
 const MAX_REPORTED_TRACKS: usize = 128;
@@ -31,9 +34,9 @@ pub struct OffAirRecord {
     pub tracks: BTreeMap<TrackId, HidingEnds>,
     /// Oldest first.
     former_tracks: Vec<FormerTrack>,
-    /// By `TrackKind`, when a host with such a former track was last removed.
+    /// By `TrackKind` and publisher, when a recently hidden track was last removed.
     #[serde(default)]
-    pub removed_host_ends: [Option<SessionTimestamp>; 2],
+    removal_times: [BTreeMap<HostId, SessionTimestamp>; 2],
 }
 
 /// When each way of hiding a track last ended.
@@ -66,6 +69,11 @@ pub struct FormerTrack {
 }
 
 impl HidingEnds {
+    fn find_latest_end(&self) -> Option<SessionTimestamp> {
+        let monitor_end = self.monitor_periods.values().map(|period| period.end).max();
+        self.edit.max(self.host_break).max(self.talkback).max(monitor_end)
+    }
+
     /// Takes the later of each end, where those of `other` count as at most `limit`.
     fn merge_ends(&mut self, other: &Self, limit: SessionTimestamp) {
         self.edit = self.edit.max(other.edit.min(Some(limit)));
@@ -148,7 +156,7 @@ impl OffAirRecord {
     }
 
     /// Returns the last removal of a track with an entry that `id` has not inherited. Those of its
-    /// kind count that were its host's, or a removed host's, which may have returned under a new name.
+    /// kind count that were its host's, and the recently hidden ones of every other host.
     pub fn find_former_end(&self, manifest: &Manifest, id: TrackId) -> Option<SessionTimestamp> {
         let (track, own_ends) = (manifest.tracks.get(&id)?, self.tracks.get(&id));
         let is_new = |former: &&FormerTrack| {
@@ -157,22 +165,37 @@ impl OffAirRecord {
             own_ends != Some(&merged)
         };
         let formers = iter_former_tracks(&self.former_tracks, manifest, track).filter(is_new);
-        formers
-            .map(|former| former.removed_at)
-            .max()
-            .max(self.removed_host_ends[track.kind as usize])
+        let removals = self.removal_times[track.kind as usize].iter();
+        let other_hosts = removals.filter(|(host, _)| **host != track.publisher);
+        formers.map(|former| former.removed_at).chain(other_hosts.map(|(_, time)| *time)).max()
+    }
+
+    /// Records that a recently hidden track of each publisher and kind in `removals` was removed at `now`.
+    pub fn record_removals(&mut self, removals: &[(HostId, TrackKind)], now: SessionTimestamp) {
+        for (host, kind) in removals {
+            let times = &mut self.removal_times[*kind as usize];
+            times.retain(|_, time| is_recent(*time, now));
+            times.insert(*host, now);
+        }
     }
 
     /// `find_edit_end` returns until when the edits of a removed track hid its content.
+    /// Returns the publishers and kinds of the removed tracks that were recently hidden.
     pub fn record_change(
         &mut self,
         [previous, next]: [&Manifest; 2],
         now: SessionTimestamp,
         find_edit_end: impl Fn(TrackId) -> Option<SessionTimestamp>,
-    ) {
-        for id in previous.tracks.keys().filter(|id| !next.tracks.contains_key(id)) {
-            self.remove_track(previous, *id, now, find_edit_end(*id));
+    ) -> Vec<(HostId, TrackKind)> {
+        let mut removals = Vec::new();
+        for (id, track) in previous.tracks.iter().filter(|(id, _)| !next.tracks.contains_key(id)) {
+            let latest_end = self.remove_track(previous, *id, now, find_edit_end(*id));
+            let removal = (track.publisher, track.kind);
+            if latest_end.is_some_and(|end| is_recent(end, now)) && !removals.contains(&removal) {
+                removals.push(removal);
+            }
         }
+        self.record_removals(&removals, now);
         for (id, host) in previous.hosts.iter().filter(|(id, _)| previous.breaks.contains(**id)) {
             if !(next.hosts.contains_key(id) && next.breaks.contains(*id)) {
                 let ends = HidingEnds { host_break: Some(now), ..HidingEnds::default() };
@@ -184,23 +207,19 @@ impl OffAirRecord {
                 );
             }
         }
-        for (_, host) in previous.hosts.iter().filter(|(id, _)| !next.hosts.contains_key(id)) {
-            let host_hash = hash_names(&[&host.name]);
-            for former in self.former_tracks.iter().filter(|it| it.host_hash == host_hash) {
-                self.removed_host_ends[former.kind as usize] = Some(now);
-            }
-        }
         let added = next.tracks.range(previous.next_track_id..).map(|(id, _)| (*id, true));
         self.inherit_ends(next, added.collect(), now);
+        removals
     }
 
+    /// Returns when the track was last hidden.
     fn remove_track(
         &mut self,
         manifest: &Manifest,
         id: TrackId,
         now: SessionTimestamp,
         edit_end: Option<SessionTimestamp>,
-    ) {
+    ) -> Option<SessionTimestamp> {
         let (track, mut ends) =
             (&manifest.tracks[&id], self.tracks.remove(&id).unwrap_or_default());
         ends.edit = ends.edit.max(edit_end);
@@ -210,6 +229,7 @@ impl OffAirRecord {
             let names = [&manifest.hosts[&track.publisher].name, &track.name];
             self.insert_former_track(names.map(|name| hash_names(&[name])), track.kind, &ends, now);
         }
+        ends.find_latest_end()
     }
 
     fn insert_former_track(
@@ -268,6 +288,12 @@ impl OffAirRecord {
             ends.postpone_new_ends(known, now);
             ends.merge_ends(known, now);
         }
+        for (times, known_times) in self.removal_times.iter_mut().zip(&earlier.removal_times) {
+            for (host, time) in times.iter_mut().filter(|(_, time)| is_recent(**time, now)) {
+                let known_time = known_times.get(host).filter(|known| **known >= *time);
+                *time = known_time.map_or(now, |known| now.min(*known)).max(*time);
+            }
+        }
     }
 
     /// Omits the former tracks of other hosts, which their publishers apply.
@@ -277,7 +303,7 @@ impl OffAirRecord {
         Self {
             tracks: self.tracks.clone(),
             former_tracks: former_tracks.cloned().collect(),
-            ..*self
+            removal_times: self.removal_times.clone(),
         }
     }
 
@@ -326,6 +352,11 @@ impl OffAirRecord {
         let tracks = manifest.tracks.iter().filter(|(_, track)| track.publisher == host);
         self.inherit_ends(manifest, tracks.map(|(id, it)| (*id, is_returned(it))).collect(), now);
     }
+}
+
+/// Returns whether an encoder may still hold at `now` what it captured at `time`.
+fn is_recent(time: SessionTimestamp, now: SessionTimestamp) -> bool {
+    now.0.saturating_sub(time.0) <= MAX_MOVED_CONTENT_AGE_US
 }
 
 /// Iterates over the former tracks with the host and the kind of `track`.
