@@ -50,6 +50,8 @@ const MIN_BACKLOG_LOAD_SHARE: f64 = 0.8;
 const MIN_JITTER_SHARE: f64 = 0.4;
 /// A shorter queue that drops nothing leaves frames on time.
 const MAX_HARMLESS_DELAY: Duration = Duration::from_millis(150);
+/// An overload keeps a longer queue occupied.
+const MAX_SHALLOW_DELAY: Duration = Duration::from_millis(100);
 /// The growth of the delay at a load of 125%.
 const MIN_STEEP_SLOPE: f64 = 0.2;
 
@@ -333,9 +335,11 @@ impl Estimator {
                     && long.compute_delivery_bps() > long.offered_bps * MIN_BACKLOG_DELIVERY_SHARE
                     && now > self.stalled_at + MAX_PAUSED_QUEUE_DURATION
             }
-            // The peers send again what the socket has dropped during a stall of this process.
+            // The peers send again what the socket has dropped during a stall of this process. A
+            // shallow queue often empties, so frequent stalls would excuse it without end.
             Scope::Downlink => {
                 now < self.stalled_at + OVERLOAD_MEMORY
+                    && observation.short.last_delay > self.monitor.base_delay + MAX_SHALLOW_DELAY
                     && observation.queue_duration < MAX_PAUSED_QUEUE_DURATION
             }
         }

@@ -8,6 +8,10 @@ use super::monitor::LONG_WINDOW;
 
 /// At a bottleneck, the other paths have at least this share of the overall loss rate.
 const MIN_SHARED_LOSS_RATIO: f64 = 0.25;
+/// A queue with a byte limit admits smaller packets while it drops full ones.
+const MIN_COMPARABLE_BYTES: usize = 1000;
+/// The other paths must carry this share of the bytes to show that they lose less.
+const MIN_OTHER_SHARE: f64 = 0.1;
 
 #[derive(Clone, Copy, Default)]
 struct PathBytes {
@@ -35,6 +39,9 @@ impl PathLosses {
                 path.offered >= 1.0
             });
         }
+        if sample.ip_bytes < MIN_COMPARABLE_BYTES && sample.lost_bytes == 0 {
+            return;
+        }
         let path = self.paths.get_or_insert_with(sample.peer, PathBytes::default);
         path.offered += (sample.ip_bytes + sample.lost_bytes) as f64;
         path.lost += sample.lost_bytes as f64;
@@ -49,7 +56,37 @@ impl PathLosses {
                 worst = *path;
             }
         }
-        (total.lost - worst.lost) * total.offered
-            < MIN_SHARED_LOSS_RATIO * total.lost * (total.offered - worst.offered)
+        total.offered - worst.offered > MIN_OTHER_SHARE * total.offered
+            && (total.lost - worst.lost) * total.offered
+                < MIN_SHARED_LOSS_RATIO * total.lost * (total.offered - worst.offered)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use trackmesh_protocol::time::MonotonicTime;
+
+    use super::*;
+
+    #[test]
+    fn only_a_path_with_large_packets_shows_that_a_loss_is_confined() {
+        for (other_ip_bytes, is_confined) in [(1300, true), (200, false)] {
+            let mut losses = PathLosses::default();
+            for (peer, ip_bytes, lost_bytes) in [(1, 1300, 1300), (2, other_ip_bytes, 0)].repeat(20)
+            {
+                losses.record_sample(&Sample {
+                    peer: HostId(peer),
+                    exit_at: MonotonicTime(0),
+                    queue_delay: Duration::ZERO,
+                    offered_bytes: 0,
+                    ip_bytes,
+                    lost_bytes,
+                    is_explained: false,
+                });
+            }
+            assert_eq!(losses.is_confined_to_one_path(), is_confined, "ip_bytes={other_ip_bytes}");
+        }
     }
 }

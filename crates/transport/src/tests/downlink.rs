@@ -125,6 +125,22 @@ fn a_steep_overload_is_shed_before_its_queue_reaches_300_ms() {
 }
 
 #[test]
+fn a_shallow_bottleneck_is_measured_between_stalls_of_the_host() {
+    assert_failure_rates(&[2000, 10_000], 4, |&queue_us, seed| {
+        let mut session = Session::new(seed, FAST_BPS, queue_us);
+        for index in 0..6 {
+            session.get_downlink().capacity_bps = if index == 0 { FAST_BPS } else { 11_000_000 };
+            for (is_paused, duration_ms) in [(false, 800), (true, 130)] {
+                session.network.nodes[0].paused = is_paused;
+                session.advance_ms(duration_ms);
+            }
+        }
+        ensure!(session.get_estimate_bps().is_some());
+        Ok(())
+    });
+}
+
+#[test]
 fn estimate_of_a_bottleneck_is_held_until_it_ends() {
     assert_failure_rates(&BOTTLENECKS, 3, |&(capacity_bps, queue_us), seed| {
         let mut session = Session::new(seed, capacity_bps, queue_us);
