@@ -91,16 +91,16 @@ The twelve files that decide what is hidden grew from 2,029 to 2,165 lines witho
 Both hosts get the same messages in both runs. P5 requires the voice to air in the second, so it airs in the first. A lease would end that after its term, and silence every show that loses its directors for as long.
 
 **An encoder that is later than its track's bound, and moves.** It sends the same bytes as a punctual, unverified encoder that starts on a track which was never hidden, and which must not be withheld.
-The same holds for any encoder that leaves a hidden track which still exists, unless each new source of a host waits while any of its tracks is hidden.
 
 ## What remains
 
 - More than 1,024 removed names in a session, or 128 in one host's report.
 - A dropped IDR picture at which `frame_num` continues, from a source with a variable frame rate.
+- An encoder leaves a hidden track that still exists. Each new source would have to wait while any track of its kind is hidden.
+- An encoder connects before its new host has learned of the removal. The host checks only at a connection's first frame, so that it interrupts no running encoder.
 
 These follow from the code, and were not run. An encoder of a removed track airs on another host if:
 
-- It connects before that host has learned of the removal. Holding it afterwards would interrupt running encoders on tracks that were never hidden.
 - The removal is saved seconds late, and that host learns of it from its first snapshot.
 - Hiding ended over 5 minutes before the removal, and the encoder is that late, or the session clock stepped that far in between.
 

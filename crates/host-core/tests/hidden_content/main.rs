@@ -79,7 +79,6 @@ fn move_to_existing_track(show: &mut Show, encoder: usize) {
     show.change_manifest(additions);
     show.run_for(1_000);
     show.change_manifest([removal]);
-    show.run_for(100);
     show.encoders[encoder].track = new_name;
     show.run_for(7_500);
 }

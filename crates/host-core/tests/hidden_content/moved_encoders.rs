@@ -29,7 +29,7 @@ fn a_host_that_is_renamed_after_the_removal_of_its_track_airs_no_blanked_picture
 }
 
 /// Returns a show in which `h0/camera` is blanked, and `h1` has tracks without an encoder.
-fn create_show_with_second_publisher() -> Show {
+pub fn create_show_with_second_publisher() -> Show {
     let mut show = create_blanked_show(BOUNDED);
     let additions = [("h1/camera", "video"), ("h1/voice", "audio")].map(
         |(track, kind)| json!({"op": "add_track", "track": track, "kind": kind, "bitrate_bps": 64_000}),
@@ -40,7 +40,7 @@ fn create_show_with_second_publisher() -> Show {
 }
 
 /// Publishes a frame on `track` of `h1` after `wait_ms`, and returns whether it is withheld.
-fn is_frame_withheld(show: &mut Show, track: &str, wait_ms: u64) -> bool {
+pub fn is_frame_withheld(show: &mut Show, track: &str, wait_ms: u64) -> bool {
     (0..wait_ms / TICK_MS).for_each(|_| show.cluster.run_tick());
     let metadata = PublishMetadata { keyframe: true, timestamp_us: None };
     let annotations = FrameAnnotations {
@@ -61,7 +61,7 @@ fn assert_new_encoder_waits_for_input_delay(show: &mut Show, track: &str) {
 }
 
 /// Returns how many updates the removal of `track` logs.
-fn remove_track(show: &mut Show, track: &str) -> u64 {
+pub fn remove_track(show: &mut Show, track: &str) -> u64 {
     let previous_revision = show.cluster.get_session().revision;
     assert!(show.change_manifest([json!({"op": "remove_track", "track": track})]));
     show.cluster.get_session().revision - previous_revision
