@@ -141,17 +141,26 @@ fn estimate_recovers_within_4_s_with_heavy_jitter_and_three_peers() {
     });
 }
 
+fn check_token_bucket_with_jitter(&bucket_us: &i64, seed: u64) -> Result<()> {
+    let mut network = create_loaded_network(3, seed);
+    start_jitter(&mut network, 20_000.0, true);
+    run_load(&mut network, 4000, |_| {});
+    set_uplink(&mut network, 5_000_000, 600_000);
+    network.nodes[0].bucket_us = bucket_us;
+    run_load(&mut network, 15_000, |_| {});
+    let (_, max_ms) = measure_router_queue(&mut network, 30_000, 0);
+    ensure!(max_ms <= 300, "the router's queue is long: max_ms={max_ms}");
+    Ok(())
+}
+
 #[test]
 fn a_token_bucket_with_heavy_jitter_keeps_the_router_queue_short() {
-    assert_failure_rates(&[240_000], 8, |&bucket_us, seed| {
-        let mut network = create_loaded_network(3, seed);
-        start_jitter(&mut network, 20_000.0, true);
-        run_load(&mut network, 4000, |_| {});
-        set_uplink(&mut network, 5_000_000, 600_000);
-        network.nodes[0].bucket_us = bucket_us;
-        run_load(&mut network, 15_000, |_| {});
-        let (_, max_ms) = measure_router_queue(&mut network, 30_000, 0);
-        ensure!(max_ms <= 300, "the router's queue is long: max_ms={max_ms}");
-        Ok(())
-    });
+    assert_failure_rates(&[240_000], 8, check_token_bucket_with_jitter);
+}
+
+#[test]
+#[should_panic(expected = "the router's queue is long")]
+fn known_issue_a_token_bucket_with_heavy_jitter_fills_the_router_queue() {
+    // About a quarter of the seeds fail.
+    assert_no_seed_fails(&[240_000], 40, check_token_bucket_with_jitter);
 }
