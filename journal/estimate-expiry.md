@@ -96,3 +96,19 @@ With 40 hosts, seeds 1 to 10 then keep 0.9938 on average and at least 0.9923; se
 
 The gate of 0.99 stays missed without counters: a host whose broadcast started late probes above a stale estimate. The third row would meet it, but a host that started during a disturbance would then stay low for good.
 Only the director knows whether more uplink would serve anyone. **Not tried:** it tells the hosts, which otherwise do not probe; and a probe that rises over 1 s.
+
+## The stored rates that rose
+
+They rose because they were out of date. Failed runs of the transport before and after all these changes, on the same fresh seeds:
+
+| Test | Runs | Before | After |
+|---|--:|--:|--:|
+| `only_a_lasting_decrease_is_confirmed` | 600 | 17 | 10 |
+| `estimate_recovers_without_media` | 300 | 15 | 16 |
+| `estimate_follows_the_capacity_despite_random_loss` | 270 | 10 | 5 |
+| `low_limit_is_restored_only_after_the_bottleneck_ends` | 960 | 65 | 57 |
+
+## Open
+
+A tester (a model) put an uplink of 5 Mbps behind a token bucket of 500 kB. The estimate rose to 11 Mbps five times in 30 s, in both runs, and each time a picture froze for 2 s.
+The earlier code did so twice in its one run, so the more frequent probes have probably made this worse. It is not traced.
