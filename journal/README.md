@@ -141,6 +141,7 @@ of its time; [docs/](../docs) describes today's. [bugs/](bugs) has one entry for
 - [Random faults on small sessions](fault-campaign.md)
 - [Figures of releases 0.1.3 to 0.2.2](figures-up-to-0.2.2.md)
 - [25,000 hosts on one machine](fleet-harness.md)
+- [Freezes at the limits](freezes-at-the-limits.md)
 - [Fuzzing depth](fuzzing.md)
 - [Independent check of the promises](independent-check.md)
 - [Runs on many machines](many-machines.md)
