@@ -1,6 +1,6 @@
 # A stalling publisher lost far more video than audio
 
-- **Found by** the lead (a model), on machines with injected stalls. A publisher delivered 60 to 75% of its audio, but 25% of its video.
+- **Found by** a developer (a model), on machines with injected stalls. A publisher delivered 60 to 75% of its audio, but 25% of its video.
 - **Causes.** A job that was in flight during a stall of the host looked like a backlog of the stage, so the whole following burst was only decoded.
   And the stage encoded pictures that could no longer be on time. The first of them expired, which made the later ones undecodable until a requested keyframe.
 - **Fix.** The time in which the host gets neither a due frame nor a result does not count as backlog. A picture that would leave the stage
