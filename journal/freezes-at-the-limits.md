@@ -40,6 +40,27 @@ A rolling setup gives its number of hosts their layouts in turn, at its interval
 
 `real-show` sends 1.35 bytes for each payload byte instead of 1.38. The goal is 1.25.
 
+## Real processes
+
+0.3.0 (*old*) alternated with f047ddd0 (*new*) on 32 idle cores, with seeds from 21001. A time limit left two runs of the new build instead of three, and one on Wi-Fi.
+
+| Metric | real-show, old | new | rolling 80 40, old | new | gallery, old | new | real-show-wifi, old | new |
+|---|---|---|---|---|---|---|---|---|
+| Decodable freeze, ms | 0, 0, 0 | 0, 0 | 2200, 2333, 2300 | 0, 0 | 0, 400, 2267 | 0, 133 | 1833, 2267 | 2400 |
+| Missed frames | 0, 0, 0 | 0, 0 | 3079, 3173, 2982 | 0, 0 | 0, 5, 1935 | 0, 7 | 705, 950 | 348 |
+| Shed | 0, 0, 0 | 0, 0 | 0, 0, 0 | 0, 0 | 0, 0, 0 | 0, 0 | 0, 0 | 0 |
+| Full quality | .998, .997, .997 | .998, .997 | .893, .889, .897 | .999, 1 | 1, 1, .988 | 1, 1 | .929, .918 | .938 |
+| First picture p99, ms | 231, 229, 229 | 228, 230 | 1568, 1418, 1022 | 266, 258 | 1153, 870, 1087 | 1027, 811 | 406, 365 | 332 |
+| Video p99, ms | 107, 110, 116 | 107, 109 | Never | 149, 154 | 201, 241, 371 | 170, 173 | 308, 306 | 289 |
+| Broadcast share | .985, .984, .986 | .986, .987 | .991, .985, .991 | .990, .990 | .992, .992, .992 | .991, .992 | .787, .871 | .877 |
+| Wire bytes per payload byte | 1.366, 1.367, 1.364 | 1.342, 1.346 | 1.405, 1.401, 1.416 | 1.370, 1.370 | 1.355, 1.352, 1.361 | 1.292, 1.284 | 1.437, 1.407 | 1.383 |
+| CPU s/Gbit | 17.2, 16.2, 16.3 | 16.4, 16.9 | 20.1, 20.7, 20.6 | 21.2, 21.4 | 13.5, 12.4, 12.8 | 13.2, 12.3 | 16.8, 16.0 | 16.6 |
+| Host RSS, MiB | 34.9, 35.1, 35.4 | 40.1, 39.9 | 35.4, 35.5, 35.2 | 40.1, 39.8 | 36.2, 36.5, 36.7 | 41.9, 41.3 | 35.0, 35.1 | 40.2 |
+| Commit p99, ms | 12.6, 13.8, 13.9 | 11.4, 11.7 | 7.7, 8.1, 7.8 | 8.7, 8.2 | 39.7, 26.1, 34.5 | 31.7, 33.9 | 11.3, 12.2 | 12.0 |
+| Passed | 0 of 3 | 0 of 2 | 0 of 3 | 2 of 2 | 0 of 3 | 0 of 2 | 0 of 2 | 0 of 1 |
+
+Both builds miss three gates in every run: the broadcast's 99% in `real-show`, the first picture in `gallery`, and the broadcast on Wi-Fi.
+
 ## What stands in the way
 
 | Miss | Cause, and its measurement |
@@ -48,6 +69,7 @@ A rolling setup gives its number of hosts their layouts in turn, at its interval
 | `real-show-wifi` is no better | One traced freeze began with a false decrease of an estimate, and stalls use up the [early keyframe request](keyframe-requests.md). Seed 20013 went from 1.2 to 4.3 s, and is untraced |
 | `regional-outage` | The freezes over 500 ms are untraced. Most of those seen on other seeds began 2 s after the hosts returned |
 | 250 hosts | A keyframe crosses 6.1 hops on average, and waits 178 ms in queues, on uplinks at 76% load |
+| The broadcast on processes | Its interface counters never show the emulated broadcast, so [failed probes](estimate-expiry.md) cost it 1.3% |
 | Wire bytes | Without second audio paths for the publisher's children they are 1.23, but audio p99.99 rises from 68 to 130 ms |
 
 ## Populations
@@ -67,3 +89,5 @@ Of 10,000 schedules from seed 40000001, 8 fail on 58ef780b, and 5 of them break 
 | 40006947 | P1: a new process [pauses before its first message](bugs/remaining-campaign-freezes.md#after-030), and exits | The same |
 | 40001330, 40008886 | Freezes of 0.7 and 0.9 s, against gates of 0.5 | Pass |
 | 40009610 | A host that drops media for 2 s stays in the plan. No frame is missed | Passes |
+
+Another 6,668 schedules from seed 30000001 broke no promise, and 4 missed the gate of 500 ms. In an unfinished batch after them, seed 30007372 broke P5 with a freeze of 5.3 s.
